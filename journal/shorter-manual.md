@@ -24,3 +24,39 @@ The sentences were already short, so trimming them gained little. Three things t
 - About 2,000 words moved and were not cut: the rules of the history check and the simulator's excuses now sit beside those checkers.
 
 The changelog went from 9,355 words to about 5,000. Older releases keep every step of their upgrade, and a summary in place of the list of fixes.
+
+## 0.8: the mark of 33,000 is missed
+
+`docs/` and the README had grown from 36,500 words at 0.7 to 43,100, by `wc -w`. They now have **39,600**, with a new glossary and two worked examples of about 1,000 together. Some 2,900 of that count are tables' bars and other signs.
+
+What went was what a module's comment or `--help` already says: the steps of Paxos, standings, resumed legs, hints and bundles, the modes of `bench`, each marker of a preview, and the results of 0.6's check. Commit `8356e046` has the long pages.
+
+**A wrong guess** was that a quarter of the text was repetition, as in 0.6. It was about a tenth. The threat model is one limit to a sentence, and lost only 8%.
+
+| To reach 33,000 | Words, estimated | Why not |
+|---|--:|---|
+| Move the layouts of files, feeds, the roster, the store and the index beside their crates | 7,000 | Nothing gets shorter, as above |
+| Move only those of a home's and a server's private files | 1,000 | The same |
+| Drop the guides' warnings that the threat model also has | 500 | Their readers do not read the threat model |
+
+**Known issues.** The README had 99 ids, and keeps 71: those that lose data, give a wrong answer or break a promise. The other 28 are under "Limits" on the page that they concern, but B802 is among the threat model's cases. None was found to be fixed.
+A script compared the ids, daggers, numbers and remedies before and after. B3601 and B3702 had no test, and now have a †.
+
+**Words.** In the documents, *spare* is only a copy, a *slot* is only on a disk, a *mark* is only a visit's time, and an *edition* is only a folder's. Formats keep the field `edition`, and hash labels their words.
+*Page*, *index*, *seal*, *round* and *label* still have more than one sense. The code was not changed. These counts are of matches in the named places, comments and tests included:
+
+| The code says | Where | Matches | It should say |
+|---|---|--:|---|
+| spare | `client/src/carrier`, `circuit` | 80 | standby |
+| spare | `relay/src`, `net/src` | 117 | lent, for bandwidth; visit, for `Lane::SPARE`; standby, for legs |
+| `Spare`, `SignedSpare` | `storage/src/holder` | 2 types | free room |
+| slot | `steward/src/mint`, `client/src/wallet`, `net/src/token` | 268 | bundle |
+| slot | `roster`, `ring/src/roster`, `steward/src/steward` | 132 | signer |
+| slot | `client/src/carrier` | 76 | path history |
+| slot | `circuit` | 22 | tail tick |
+| mark | `format/src/feed`, `client/src/feeds`, `feedstore` | 110 | short hash, or a notice's state |
+| `Mark` | `roster` | 141 | a table's name |
+| mark | `net/src/hold.rs` and the carrier's holds | 44 | boundary |
+| edition | the feeds' code, and `net/src` | 265 | release time, except in JSON |
+| heads | the feeds' code | 93 | latest notices |
+| rescue | `storage/src/repair` | 14 | rebuild. In `gathering` it means seeking spare copies |
