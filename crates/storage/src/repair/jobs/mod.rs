@@ -36,7 +36,7 @@ impl Repair {
             Job::Scrub { from } => self.work(move |repair| repair.scrub(from)).await,
             Job::ReportDamage(positions) => self.report_damage(positions).await,
             Job::Search(step) => self.work(|repair| repair.search(step)).await,
-            Job::Rescue(suspects) => self.rescue(suspects).await,
+            Job::Rebuild(suspects) => self.rebuild_lost(suspects).await,
         }
     }
 }

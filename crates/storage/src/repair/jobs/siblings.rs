@@ -1,7 +1,7 @@
 //! Finds blocks that have lost every copy, and asks each one's next holder to decode it.
 //!
 //! All who find one ask the same server, which queues it once (R13). Nobody takes a lock on the
-//! block, so nobody can keep others from rescuing it.
+//! block, so nobody can keep others from rebuilding it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -100,7 +100,10 @@ impl Repair {
         }
     }
 
-    pub(super) async fn rescue(self: &Arc<Self>, waits: Vec<(BlockAddress, Duration)>) -> Event {
+    pub(super) async fn rebuild_lost(
+        self: &Arc<Self>,
+        waits: Vec<(BlockAddress, Duration)>,
+    ) -> Event {
         let grace = self.node.directory.network().grace.max(Duration::from_secs(1));
         let suspects = Suspects { waits: BTreeMap::from_iter(waits), grace };
         let Findings { mut shown, lost, busy, listed, believed, left_out } =
@@ -155,7 +158,7 @@ impl Repair {
         let overdue = parked.filter(|it| suspects.waits[it] >= REPAIR_DEADLINE);
         self.unpark(overdue.map(|it| it.stripe).collect()).await;
         settled.extend(given_up);
-        Event::Rescued { settled, lost }
+        Event::RequestedRebuilds { settled, lost }
     }
 
     async fn check_suspects(self: &Arc<Self>, suspects: &Suspects) -> Findings {

@@ -31,7 +31,7 @@ pub enum Job {
     /// Look through some of the store for blocks whose next column is at risk.
     Search(SearchStep),
     /// Have these blocks decoded if they have no copy. Each comes with the time since its first check.
-    Rescue(Vec<(BlockAddress, Duration)>),
+    Rebuild(Vec<(BlockAddress, Duration)>),
 }
 
 /// Something that happened. Those in the second half are the results of [`Job`]s.
@@ -85,7 +85,7 @@ pub enum Event {
         next_columns: Vec<BlockAddress>,
     },
     /// The blocks that need no more checks, and other lost columns of their stripes.
-    Rescued {
+    RequestedRebuilds {
         settled: Vec<BlockAddress>,
         lost: Vec<BlockAddress>,
     },

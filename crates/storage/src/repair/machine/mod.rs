@@ -263,10 +263,10 @@ impl Machine {
                 self.suspect(next_columns, now + GATHER);
                 self.timers.finish(Duty::Search, Some(now + SEARCH_PAUSE));
             }
-            Event::Rescued { settled, lost } => {
+            Event::RequestedRebuilds { settled, lost } => {
                 self.suspects.clear(&settled);
                 self.suspects.add(lost, now + self.grace);
-                self.timers.finish(Duty::Rescue, self.suspects.next_due());
+                self.timers.finish(Duty::Rebuild, self.suspects.next_due());
                 self.timers.request(Duty::Search, now + SEARCH_PAUSE);
             }
         }
@@ -341,7 +341,7 @@ impl Machine {
             Duty::ReportDamage => Job::ReportDamage(take(&mut self.damaged)),
             Duty::Search if self.suspects.is_backlogged() => return None,
             Duty::Search => Job::Search(self.searches.next(now)?),
-            Duty::Rescue => Job::Rescue(self.suspects.take_due(now)),
+            Duty::Rebuild => Job::Rebuild(self.suspects.take_due(now)),
         })
     }
 
@@ -398,7 +398,7 @@ impl Machine {
     fn suspect(&mut self, addresses: Vec<BlockAddress>, due: Instant) {
         if !addresses.is_empty() {
             self.suspects.add(addresses, due);
-            self.timers.request(Duty::Rescue, due);
+            self.timers.request(Duty::Rebuild, due);
         }
     }
 

@@ -14,7 +14,7 @@ pub enum Duty {
     Scrub,
     ReportDamage,
     Search,
-    Rescue,
+    Rebuild,
 }
 
 /// A timer for each [`Duty`].
@@ -40,7 +40,7 @@ impl Duty {
             Scrub,
             ReportDamage,
             Search,
-            Rescue,
+            Rebuild,
         ]
     };
 }
