@@ -14,7 +14,7 @@ use shelf_net::{
 };
 use shelf_storage::{
     gathering::gather::Gatherer,
-    holder::calls::{ReserveRoom, SignedSpare, Spare},
+    holder::calls::{FreeRoom, ReserveRoom, SignedFreeRoom},
 };
 use tokio::time::{sleep, timeout};
 
@@ -25,7 +25,7 @@ const HOLDER_CALL_MAX: Duration = Duration::from_secs(1);
 /// The holders' signed word on their room. It shows uploads under way only if room is contested.
 pub async fn measure(gatherer: &Gatherer, nonce: Nonce) -> Result<Vec<SignedSlots>, Refusal> {
     let roster = gatherer.node.directory.current();
-    let answers = ask_sample(gatherer, &roster, &nonce, &SignedSpare(nonce)).await;
+    let answers = ask_sample(gatherer, &roster, &nonce, &SignedFreeRoom(nonce)).await;
     let slots: Vec<_> = answers.iter().map(|(holder, [_, whole])| (*holder, whole.slots)).collect();
     let vacancy = Vacancy::of(&roster, &slots);
     let shown = answers.iter().map(|(_, both)| both[usize::from(vacancy.is_contested())]);
@@ -39,7 +39,7 @@ pub async fn ask(
     permit: Permit,
 ) -> Result<RoomAnswer, Refusal> {
     let roster = gatherer.node.directory.current();
-    let answers = ask_sample(gatherer, &roster, &gatherer.node.host.random(), &Spare).await;
+    let answers = ask_sample(gatherer, &roster, &gatherer.node.host.random(), &FreeRoom).await;
     if answers.len() < COPIES {
         return Err(Refusal::Unreachable);
     }

@@ -18,8 +18,8 @@ use shelf_server::{
     Node,
     courier::Courier,
     holder::calls::{
-        Abandon, AskToWriteBack, Confirm, Get, Has, Held, PickRandomizers, Put, ReserveRoom,
-        SignedSpare, Spare,
+        Abandon, AskToWriteBack, Confirm, FreeRoom, Get, Has, Held, PickRandomizers, Put,
+        ReserveRoom, SignedFreeRoom,
     },
     repair::calls::{Digest, Intake, Possession, Prove, Pull, Supply, Which},
 };
@@ -182,14 +182,14 @@ pub(super) fn sign_for_everything(node: &Node, router: &mut Router) {
 
 fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
     const SLOTS: Slots = Slots { free: 0, usable: u64::MAX };
-    let (spare, host) = (node.identity.clone(), node.host.clone());
+    let (room_signer, host) = (node.identity.clone(), node.host.clone());
     let made_up = move |_| (StripeName(host.random()), true);
     sign_for_everything(node, router);
     router
         .route::<Get>(|_, _| ready(None))
-        .route::<Spare>(|_, _| ready(SLOTS))
-        .route::<SignedSpare>(move |_, it: SignedSpare| {
-            ready([SignedSlots::new(&spare, SLOTS, &it.0); 2])
+        .route::<FreeRoom>(|_, _| ready(SLOTS))
+        .route::<SignedFreeRoom>(move |_, it: SignedFreeRoom| {
+            ready([SignedSlots::new(&room_signer, SLOTS, &it.0); 2])
         })
         .route::<ReserveRoom>(|_, _| ready(Err(Refusal::Full)))
         .route::<AskToWriteBack>(|_, _| ready(false))
@@ -209,6 +209,6 @@ fn stall(router: &mut Router) {
         [never::<Get>, never::<Put>, never::<Confirm>, never::<Has>, never::<PickRandomizers>];
     let more =
         [never::<AskToWriteBack>, never::<Digest>, never::<Which>, never::<Supply>, never::<Pull>];
-    let room = [never::<Spare>, never::<SignedSpare>, never::<ReserveRoom>, never::<Abandon>];
+    let room = [never::<FreeRoom>, never::<SignedFreeRoom>, never::<ReserveRoom>, never::<Abandon>];
     stalls.into_iter().chain(more).chain(room).for_each(|stall: fn(&mut Router)| stall(router));
 }

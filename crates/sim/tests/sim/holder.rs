@@ -22,7 +22,8 @@ use shelf_server::{
     holder::{
         DiskState,
         calls::{
-            Abandon, AskToWriteBack, Confirm, Get, Has, Held, PickRandomizers, Put, Reason, Spare,
+            Abandon, AskToWriteBack, Confirm, FreeRoom, Get, Has, Held, PickRandomizers, Put,
+            Reason,
         },
         release_period,
     },
@@ -378,7 +379,7 @@ fn a_guard_gets_no_answer_about_blocks_and_gives_none() {
                 from.call(to, &Confirm { address, nonce, seal: None }, PATIENCE).await.is_ok(),
                 from.call(to, &put, PATIENCE).await.is_ok(),
                 from.call(to, &offer, PATIENCE).await.is_ok(),
-                from.call(to, &Spare, PATIENCE).await.is_ok(),
+                from.call(to, &FreeRoom, PATIENCE).await.is_ok(),
                 from.call(to, &Which(vec![address.position()]), PATIENCE).await.is_ok(),
             ]
         };

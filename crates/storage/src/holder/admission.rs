@@ -19,7 +19,7 @@ use shelf_net::{
 
 use super::{
     CopyChange, Holder, Space,
-    calls::{Held, Reason, Spare},
+    calls::{FreeRoom, Held, Reason},
 };
 use crate::known::{self, Inquiry};
 
@@ -92,7 +92,7 @@ impl Holder {
         let house = node.house().filter(|_| placement::allows_repair(ring, position, &node.id));
         let Some(house) = house else { return false };
         let near = Vec::from_iter(ring.candidates(position, house).take(DEPTH));
-        let words = near.iter().map(|it| node.peers.call(&it.contact, &Spare, ROOM_CALL_MAX));
+        let words = near.iter().map(|it| node.peers.call(&it.contact, &FreeRoom, ROOM_CALL_MAX));
         join_all(Vec::from_iter(words))
             .await
             .into_iter()

@@ -93,11 +93,11 @@ pub struct AskToWriteBack {
 
 /// Asks how much room there is for publishes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Spare;
+pub struct FreeRoom;
 
-/// Like [`Spare`], for a client that must be able to check the answer.
+/// Like [`FreeRoom`], for a client that must be able to check the answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SignedSpare(pub Nonce);
+pub struct SignedFreeRoom(pub Nonce);
 
 /// Reserves a share of the network's last room for a publish.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -163,7 +163,7 @@ impl Call for AskToWriteBack {
     type Reply = bool;
 }
 
-impl Call for Spare {
+impl Call for FreeRoom {
     const KIND: u8 = 16;
     type Reply = Slots;
 }
@@ -178,7 +178,7 @@ impl Call for Abandon {
     type Reply = ();
 }
 
-impl Call for SignedSpare {
+impl Call for SignedFreeRoom {
     const KIND: u8 = 19;
     /// Without the uploads under way, and with them. The courier passes one on.
     type Reply = [SignedSlots; 2];

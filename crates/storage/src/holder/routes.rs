@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use super::{
     Holder, Space,
     calls::{
-        Abandon, AskToWriteBack, Confirm, Get, HOLDINGS_MAX, Has, Held, Holdings, MimicGet,
-        PickRandomizers, Put, RANDOMIZERS_MAX, Reason, ReserveRoom, SignedSpare, Spare,
+        Abandon, AskToWriteBack, Confirm, FreeRoom, Get, HOLDINGS_MAX, Has, Held, Holdings,
+        MimicGet, PickRandomizers, Put, RANDOMIZERS_MAX, Reason, ReserveRoom, SignedFreeRoom,
     },
     shares::DiskWork,
 };
@@ -53,9 +53,9 @@ impl Holder {
         router
             .route::<AskToWriteBack>(move |peer, call| ready(holder.allow_write_back(peer, call)));
         let holder = self.clone();
-        router.route::<Spare>(move |_, Spare| ready(holder.spare()));
+        router.route::<FreeRoom>(move |_, FreeRoom| ready(holder.free_room()));
         let holder = self.clone();
-        router.route::<SignedSpare>(move |_, call| ready(holder.signed_spare(call)));
+        router.route::<SignedFreeRoom>(move |_, call| ready(holder.signed_free_room(call)));
         let holder = self.clone();
         router.route::<ReserveRoom>(move |_, call| ready(holder.reserve_room(call)));
         let holder = self.clone();
@@ -184,7 +184,7 @@ impl Holder {
             && self.write_backs.lock().grant(peer, position)
     }
 
-    fn spare(&self) -> Slots {
+    fn free_room(&self) -> Slots {
         if !self.takes_writes() {
             return Slots::CLOSED;
         }
@@ -197,8 +197,8 @@ impl Holder {
         Slots { free: round(free), usable: round(usable) }
     }
 
-    fn signed_spare(&self, SignedSpare(nonce): SignedSpare) -> [SignedSlots; 2] {
-        let slots = self.spare();
+    fn signed_free_room(&self, SignedFreeRoom(nonce): SignedFreeRoom) -> [SignedSlots; 2] {
+        let slots = self.free_room();
         [slots.without_uploads(), slots].map(|it| SignedSlots::new(&self.node.identity, it, &nonce))
     }
 

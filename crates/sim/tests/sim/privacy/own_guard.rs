@@ -16,7 +16,7 @@ use shelf_net::{
     rpc::Peers,
     wire,
 };
-use shelf_server::holder::{calls::Spare, release_period};
+use shelf_server::holder::{calls::FreeRoom, release_period};
 use shelf_sim::{
     Cluster, ClusterSpec, World,
     cluster::{Lie, SimServer},
@@ -120,7 +120,7 @@ async fn poll(cluster: &Cluster, guard: &SimServer, lie: Option<Lie>, signs: &Mu
     let note = |sign| signs.lock().push((sign, host.unix_time()));
     loop {
         let ask = async |holder: &&SimServer| {
-            peers.call(&holder.member.contact, &Spare, SECOND).await.ok()
+            peers.call(&holder.member.contact, &FreeRoom, SECOND).await.ok()
         };
         let latest = join_all(holders.iter().map(ask)).await;
         if answers.replace(latest.clone()).is_some_and(|before| before != latest) {
