@@ -44,7 +44,7 @@ pub type Row = u64;
 /// One message of the stream.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Item {
-    Head(Head),
+    Head(LatestNotice),
     Add(Rows),
     Remove(Rows),
     /// The link fell too far behind, and gets the index anew.
@@ -56,9 +56,9 @@ pub enum Item {
     },
 }
 
-/// A head of a feed, in its short form if it is the only one and has that.
+/// A latest notice of a feed, in its short form if it is the only one and has that.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub enum Head {
+pub enum LatestNotice {
     Brief(Brief),
     Whole(Box<Notice>),
 }
@@ -79,7 +79,7 @@ pub struct Seal {
     pub differences: Rows,
 }
 
-/// A hash of a feed's heads.
+/// A hash of a feed's latest notices.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct State(u64);
 
@@ -139,7 +139,7 @@ pub fn differences(one: &[Row], other: &[Row]) -> Vec<Row> {
     both.chunk_by(Row::eq).filter(|it| it.len() == 1).map(|it| it[0]).collect()
 }
 
-impl Head {
+impl LatestNotice {
     pub fn feed(&self) -> FeedId {
         match self {
             Self::Brief(brief) => brief.feed(),
@@ -189,7 +189,7 @@ impl Seal {
 }
 
 impl State {
-    /// That of the heads with these [marks](Notice::mark), if there are any.
+    /// That of the latest notices with these [marks](Notice::mark), if there are any.
     pub fn of(marks: impl IntoIterator<Item = [u8; 32]>) -> Option<Self> {
         let mut marks = Vec::from_iter(marks);
         marks.sort_unstable();

@@ -1,6 +1,6 @@
 //! How clients and servers talk about feeds: errands and editions.
 //!
-//! Every holder keeps the heads of every feed. [`crate::proposals`] confirms and numbers posts.
+//! Every holder keeps the latest notices of every feed. [`crate::proposals`] confirms and numbers posts.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
 /// What a client asks of a courier about feeds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedErrand {
-    /// One feed's heads, of the notices that have appeared. Answer: a `Vec<Notice>`.
+    /// One feed's latest notices, of those that have appeared. Answer: a `Vec<Notice>`.
     Lookup(FeedId),
     /// A step of a post or a closing.
     Propose(PostErrand),

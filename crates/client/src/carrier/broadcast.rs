@@ -1,5 +1,5 @@
 //! Takes in what guards [broadcast](shelf_net::broadcast). It knows of no follow, so every client
-//! does the same work: it keeps the newest heads unchecked, and checks the index once a minute.
+//! does the same work: it keeps the latest notices unchecked, and checks the index once a minute.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +10,9 @@ use std::{
 use parking_lot::Mutex;
 use shelf_format::feed::{CLOSINGS_MAX, FeedId};
 use shelf_net::{
-    broadcast::{FRESH_SECONDS, Head, ITEM_BYTES_MAX, Index, Item, ROUND, ROWS_MAX, Row, panel},
+    broadcast::{
+        FRESH_SECONDS, ITEM_BYTES_MAX, Index, Item, LatestNotice, ROUND, ROWS_MAX, Row, panel,
+    },
     host::{Host, Pool, Task},
     identity::ServerId,
     link::frame::PIECE_IS_LAST,
@@ -20,9 +22,9 @@ use shelf_net::{
 };
 use tokio::sync::mpsc;
 
-/// For the heads of all guards. It holds a day of the target's posts.
+/// For the latest notices of all guards. It holds a day of the target's posts.
 const KEPT_BYTES_MAX: usize = 12 << 20;
-/// What a head takes in memory beyond its encoding.
+/// What a notice takes in memory beyond its encoding.
 const OVERHEAD_BYTES: usize = 200;
 /// Items that wait to be read: two seconds of the fastest visit.
 const WAITING_MAX: usize = 4096;
@@ -35,8 +37,8 @@ const INDEX_DUE: Duration = ROUND.saturating_add(Duration::from_secs(30));
 /// What has come from all guards.
 pub struct Heard {
     /// Apart, so that one guard's forgeries displace nothing of another's.
-    guards: BTreeMap<ServerId, Heads>,
-    /// Counts the heads that have come.
+    guards: BTreeMap<ServerId, LatestNotices>,
+    /// Counts the notices that have come.
     pub serial: u64,
     pub index: Option<Arc<Index>>,
     /// When that came.
@@ -54,9 +56,9 @@ pub struct Heard {
 }
 
 #[derive(Default)]
-struct Heads {
+struct LatestNotices {
     /// By feed and serial, with what each takes.
-    all: BTreeMap<(FeedId, u64), (Head, usize)>,
+    all: BTreeMap<(FeedId, u64), (LatestNotice, usize)>,
     by_edition: BTreeSet<(u64, (FeedId, u64))>,
     bytes: usize,
 }
@@ -94,25 +96,25 @@ impl Heard {
         Duration::from_secs(own.as_secs().saturating_add_signed(self.clock_behind))
     }
 
-    /// The heads of `feed` that have come since `serial`, oldest first. Any may be forged.
-    pub fn since(&self, feed: FeedId, serial: u64) -> Vec<Head> {
+    /// The latest notices of `feed` that have come since `serial`, oldest first. Any may be forged.
+    pub fn since(&self, feed: FeedId, serial: u64) -> Vec<LatestNotice> {
         let kept = self.guards.values().flat_map(|it| it.of(feed, serial));
-        let mut heads = Vec::from_iter(kept.map(|(_, (head, _))| head.clone()));
-        heads.sort_by_key(Head::edition);
-        heads
+        let mut latest = Vec::from_iter(kept.map(|(_, (notice, _))| notice.clone()));
+        latest.sort_by_key(LatestNotice::edition);
+        latest
     }
 
-    fn keep(&mut self, guard: ServerId, head: Head, bytes: usize) {
-        let (heads, key) = (self.guards.entry(guard).or_default(), (head.feed(), self.serial));
-        if heads.of(key.0, 0).any(|(_, (kept, _))| *kept == head) {
+    fn keep(&mut self, guard: ServerId, notice: LatestNotice, bytes: usize) {
+        let (latest, key) = (self.guards.entry(guard).or_default(), (notice.feed(), self.serial));
+        if latest.of(key.0, 0).any(|(_, (kept, _))| *kept == notice) {
             return;
         }
-        if let Some(first) = { heads.of(key.0, 0).nth_back(CLOSINGS_MAX - 1).map(|(it, _)| *it) } {
-            heads.remove(first);
+        if let Some(first) = { latest.of(key.0, 0).nth_back(CLOSINGS_MAX - 1).map(|(it, _)| *it) } {
+            latest.remove(first);
         }
-        heads.by_edition.insert((head.edition(), key));
-        heads.all.insert(key, (head, bytes));
-        (heads.bytes, self.serial) = (heads.bytes + bytes, self.serial + 1);
+        latest.by_edition.insert((notice.edition(), key));
+        latest.all.insert(key, (notice, bytes));
+        (latest.bytes, self.serial) = (latest.bytes + bytes, self.serial + 1);
         while self.guards.values().map(|it| it.bytes).sum::<usize>() > KEPT_BYTES_MAX
             && let Some(most) = self.guards.values_mut().max_by_key(|it| it.bytes)
             && let Some(&(_, oldest)) = most.by_edition.first()
@@ -122,18 +124,18 @@ impl Heard {
     }
 }
 
-impl Heads {
+impl LatestNotices {
     fn of(
         &self,
         feed: FeedId,
         serial: u64,
-    ) -> std::collections::btree_map::Range<'_, (FeedId, u64), (Head, usize)> {
+    ) -> std::collections::btree_map::Range<'_, (FeedId, u64), (LatestNotice, usize)> {
         self.all.range((feed, serial)..=(feed, u64::MAX))
     }
 
     fn remove(&mut self, key: (FeedId, u64)) {
-        if let Some((head, bytes)) = self.all.remove(&key) {
-            self.by_edition.remove(&(head.edition(), key));
+        if let Some((notice, bytes)) = self.all.remove(&key) {
+            self.by_edition.remove(&(notice.edition(), key));
             self.bytes -= bytes;
         }
     }
@@ -177,8 +179,8 @@ async fn read(
             let nearest = seals.iter().map(|it| it.time.abs_diff(now)).min();
             locked.doubts_clock = nearest > Some(FRESH_SECONDS - INDEX_DUE.as_secs());
         }
-        if let Ok(Item::Head(head)) = item {
-            locked.keep(guard, head, bytes.len() + OVERHEAD_BYTES);
+        if let Ok(Item::Head(notice)) = item {
+            locked.keep(guard, notice, bytes.len() + OVERHEAD_BYTES);
             continue;
         }
         drop(locked);

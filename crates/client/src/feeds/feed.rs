@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use shelf_format::{
     FileKey,
-    feed::{Address, Brief, CLOSINGS_MAX, Entry, Headlines, Link, Notice, Page, Pointer, heads},
+    feed::{
+        Address, Brief, CLOSINGS_MAX, Entry, Headlines, Link, Notice, Page, Pointer, latest_notices,
+    },
 };
 use shelf_net::{broadcast::State, time::Instant, wire};
 
@@ -34,10 +36,10 @@ pub(super) struct Feed {
     pub(super) address: Address,
     pub(super) name: Option<String>,
     /// Of the genuine notices so far, highest first.
-    pub(super) heads: Vec<Notice>,
+    pub(super) latest: Vec<Notice>,
     /// The short form of a later notice than those.
     pub(super) brief: Option<Brief>,
-    /// Of the brief, or else of the heads.
+    /// Of the brief, or else of the latest notices.
     pub(super) state: Option<State>,
     /// How much of the broadcast has been searched for it.
     pub(super) serial: Option<u64>,
@@ -86,7 +88,7 @@ pub(super) struct Unread {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Reason {
-    /// A head leads to it, and has not all of its news.
+    /// A latest notice leads to it, and has not all of its news.
     Newest,
     /// It was, and may still be the only way to its entries.
     Outdated,
@@ -103,7 +105,7 @@ impl Feed {
         Self {
             address,
             name: None,
-            heads: Vec::new(),
+            latest: Vec::new(),
             brief: None,
             state: None,
             serial: None,
@@ -123,17 +125,17 @@ impl Feed {
     /// Takes a notice from anyone. Says whether it was genuine and new. `heard_at` is set if it
     /// has just been announced, and not if the feed is only catching up.
     pub(super) fn hear(&mut self, notice: &Notice, heard_at: Option<Instant>) -> bool {
-        let heads = heads(self.heads.iter().chain([notice]));
-        if self.heads.contains(notice) || !heads.contains(&notice) {
+        let latest = latest_notices(self.latest.iter().chain([notice]));
+        if self.latest.contains(notice) || !latest.contains(&notice) {
             return false;
         }
         let open = |it: &Notice| it.open(&self.address).ok();
         let Some(own) = open(notice) else { return false };
-        let replaced = self.heads.iter().filter(|it| it.closed.is_none() && notice.includes(it));
+        let replaced = self.latest.iter().filter(|it| it.closed.is_none() && notice.includes(it));
         self.has_dropped |= replaced.filter_map(open).any(|it| it.last() > own.last());
-        let gone = self.heads.iter().filter(|it| !heads.contains(it));
+        let gone = self.latest.iter().filter(|it| !latest.contains(it));
         let outdated = Vec::from_iter(gone.filter_map(|it| open(it)?.newest));
-        self.heads = heads.into_iter().cloned().collect();
+        self.latest = latest.into_iter().cloned().collect();
         for unread in self.unread.iter_mut().filter(|it| outdated.contains(&it.link)) {
             unread.reason = Reason::Outdated;
         }
@@ -144,9 +146,9 @@ impl Feed {
         };
         if !self.brief.as_ref().is_some_and(is_later) {
             (self.brief, self.lookups.needs_notice) = (None, false);
-            self.state = State::of(self.heads.iter().map(Notice::mark));
+            self.state = State::of(self.latest.iter().map(Notice::mark));
         }
-        self.read_heads(heard_at);
+        self.read_latest(heard_at);
         true
     }
 
@@ -198,13 +200,17 @@ impl Feed {
 
     /// That of its latest notice.
     pub(super) fn edition(&self) -> Option<u64> {
-        self.heads.iter().map(|it| it.edition).chain(self.brief.as_ref().map(|it| it.edition)).max()
+        self.latest
+            .iter()
+            .map(|it| it.edition)
+            .chain(self.brief.as_ref().map(|it| it.edition))
+            .max()
     }
 
-    /// Takes the heads' headlines, and queues their pages.
-    fn read_heads(&mut self, heard_at: Option<Instant>) {
+    /// Takes the latest notices' headlines, and queues their pages.
+    fn read_latest(&mut self, heard_at: Option<Instant>) {
         let open = |it: &Notice| Some((it.open(&self.address).ok()?, it.clone()));
-        let opened = Vec::from_iter(self.heads.iter().filter_map(open));
+        let opened = Vec::from_iter(self.latest.iter().filter_map(open));
         // Version 0.3 encrypted one content afresh for each closing.
         let closer = |it: &Pointer| short_hash(&wire::encode(it));
         self.closers = opened.iter().map(|(it, _)| closer(it)).collect();
@@ -212,14 +218,14 @@ impl Feed {
         if is_one_line || self.closed().is_none_or(|last| last == 0) {
             self.closers.clear();
         }
-        for (pointer, head) in opened {
+        for (pointer, notice) in opened {
             let closer = self.closers.get(&closer(&pointer)).copied();
-            let headlines = head.headlines(&self.address);
+            let headlines = notice.headlines(&self.address);
             // A page is then read only for what came before them.
             let whole = headlines.as_ref().filter(|it| it.is_whole && pointer.merged.is_empty());
             let reason = whole.map_or(Reason::Newest, |it| Reason::Earlier(it.first - 1));
             if let Some(headlines) = headlines {
-                self.add_headlines(headlines, head.edition, heard_at);
+                self.add_headlines(headlines, notice.edition, heard_at);
             }
             let mirrored = pointer.mirrored.clone().filter(|it| it.number != pointer.last());
             self.want(pointer.newest, reason, closer);
@@ -255,7 +261,7 @@ impl Feed {
             self.read.pop_first();
         }
         if self.closed() > Some(0) && self.closers.is_empty() && self.has_rivals() {
-            self.read_heads(None);
+            self.read_latest(None);
         }
     }
 
@@ -330,8 +336,8 @@ impl Feed {
 
     /// The number of the last entry that the owner may stand by, if the feed is closed.
     pub(super) fn closed(&self) -> Option<u64> {
-        let last = self.heads.first()?.closed?;
-        Some(if self.heads.len() < CLOSINGS_MAX { last } else { 0 })
+        let last = self.latest.first()?.closed?;
+        Some(if self.latest.len() < CLOSINGS_MAX { last } else { 0 })
     }
 
     /// Any page can lead to another branch, so it may lack entries until it has read them all.

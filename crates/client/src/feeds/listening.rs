@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rand::Rng;
 use shelf_net::{
-    broadcast::{Head, Standing},
+    broadcast::{LatestNotice, Standing},
     notices::Editions,
     time::{Instant, sleep},
 };
@@ -57,14 +57,14 @@ impl Library {
             has_changed = true;
         }
         let (spread, mut has_news) = (self.period() / 5, false);
-        for (feed, (heads, is_live)) in self.feeds.values_mut().zip(news) {
-            for head in heads {
-                let is_fresh =
-                    is_live && head.edition().saturating_add(FRESH_FOR.as_secs()) >= time.as_secs();
-                let edition = head.edition();
-                let is_new = match head {
-                    Head::Brief(brief) => feed.hear_brief(brief, is_fresh.then_some(now)),
-                    Head::Whole(notice) => feed.hear(&notice, is_fresh.then_some(now)),
+        for (feed, (latest, is_live)) in self.feeds.values_mut().zip(news) {
+            for heard in latest {
+                let is_fresh = is_live
+                    && heard.edition().saturating_add(FRESH_FOR.as_secs()) >= time.as_secs();
+                let edition = heard.edition();
+                let is_new = match heard {
+                    LatestNotice::Brief(brief) => feed.hear_brief(brief, is_fresh.then_some(now)),
+                    LatestNotice::Whole(notice) => feed.hear(&notice, is_fresh.then_some(now)),
                 };
                 // A clock that is behind must not pass an old edition off as a new one.
                 let age = Duration::from_secs(time.as_secs().abs_diff(edition));

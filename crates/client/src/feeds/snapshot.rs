@@ -51,6 +51,7 @@ pub struct Arrived {
 pub(super) struct Kept {
     pub address: Address,
     pub name: Option<String>,
+    /// Its latest notices.
     pub heads: Vec<Notice>,
     /// With whether its notice was still needed.
     pub brief: Option<(Brief, bool)>,
@@ -205,7 +206,7 @@ impl Feed {
         Kept {
             address: self.address.clone(),
             name: self.name.clone(),
-            heads: self.heads.clone(),
+            heads: self.latest.clone(),
             brief: self.brief.clone().map(|it| (it, self.lookups.needs_notice)),
             read: self.read.clone(),
             has_dropped: self.has_dropped,

@@ -1,6 +1,6 @@
 //! A guard's [broadcast](shelf_net::broadcast), and each link's place in it.
 //!
-//! Nothing that a client sends has a part in this, and a link holds one feed's heads at most.
+//! Nothing that a client sends has a part in this, and a link holds one feed's latest notices at most.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use shelf_format::feed::{FeedId, Notice};
 use shelf_net::{
-    broadcast::{Head, Item, Row, Rows, Seal},
+    broadcast::{Item, LatestNotice, Row, Rows, Seal},
     wire,
 };
 use tokio::time::Instant;
@@ -28,7 +28,7 @@ type Place = (u64, FeedId);
 #[derive(Default)]
 pub struct Bulletin {
     editions: BTreeMap<FeedId, u64>,
-    heads: BTreeMap<Place, Vec<Bytes>>,
+    latest: BTreeMap<Place, Vec<Bytes>>,
     news: Log<(Instant, Place)>,
     rows: Arc<[Row]>,
     changes: Log<Bytes>,
@@ -47,31 +47,33 @@ pub struct Cursor {
     news: u64,
     /// The feeds before this.
     backlog: Place,
-    /// The rest of a feed's heads.
-    heads: Vec<Bytes>,
+    /// The rest of a feed's latest notices.
+    latest: Vec<Bytes>,
     changes: u64,
     /// The rows from this on.
     rows: Option<Row>,
     round: u64,
     /// The round in which the link began.
     first_round: u64,
-    /// How many more bytes have gone to heads than to the index, while both had some waiting.
+    /// How many more bytes have gone to notices than to the index, while both had some waiting.
     lead: isize,
 }
 
 impl Bulletin {
-    pub(super) fn set_heads(&mut self, feed: FeedId, notices: &[&Notice]) {
-        let heads = Vec::from_iter(notices.iter().map(|notice| {
-            let brief = notice.brief().filter(|_| notices.len() == 1).map(Head::Brief);
-            encode(&Item::Head(brief.unwrap_or_else(|| Head::Whole(Box::new((*notice).clone())))))
+    pub(super) fn set_latest(&mut self, feed: FeedId, notices: &[&Notice]) {
+        let latest = Vec::from_iter(notices.iter().map(|notice| {
+            let brief = notice.brief().filter(|_| notices.len() == 1).map(LatestNotice::Brief);
+            encode(&Item::Head(
+                brief.unwrap_or_else(|| LatestNotice::Whole(Box::new((*notice).clone()))),
+            ))
         }));
-        let old = self.editions.remove(&feed).and_then(|it| self.heads.remove(&(it, feed)));
+        let old = self.editions.remove(&feed).and_then(|it| self.latest.remove(&(it, feed)));
         let Some(edition) = notices.iter().map(|it| it.edition).max() else { return };
-        if old.as_ref() != Some(&heads) {
+        if old.as_ref() != Some(&latest) {
             self.news.push((Instant::now(), (edition, feed)));
         }
         self.editions.insert(feed, edition);
-        self.heads.insert((edition, feed), heads);
+        self.latest.insert((edition, feed), latest);
     }
 
     /// `changes` are the rows that only the last index had, or only this one.
@@ -97,7 +99,7 @@ impl Bulletin {
         Cursor {
             news: self.news.end,
             backlog: (u64::MAX, FeedId([0; 16])),
-            heads: Vec::new(),
+            latest: Vec::new(),
             changes: self.changes.end,
             rows: Some(0),
             round: 0,
@@ -106,36 +108,38 @@ impl Bulletin {
         }
     }
 
-    /// A link's next item. Heads and the first index share its room equally. Later changes go first,
+    /// A link's next item. Notices and the first index share its room equally. Later changes go first,
     /// so that a link that is too narrow for all the news still learns what it lacks.
     pub fn next(&self, cursor: &mut Cursor, now: Instant) -> Option<Bytes> {
         if cursor.rows.is_none() {
-            return self.next_of_index(cursor).or_else(|| self.next_head(cursor, now));
+            return self.next_of_index(cursor).or_else(|| self.next_notice(cursor, now));
         }
-        let is_heads_turn = cursor.lead <= 0;
-        let next = |cursor: &mut Cursor, of_heads| match of_heads {
-            true => self.next_head(cursor, now),
+        let is_notices_turn = cursor.lead <= 0;
+        let next = |cursor: &mut Cursor, of_notices| match of_notices {
+            true => self.next_notice(cursor, now),
             false => self.next_of_index(cursor),
         };
-        let Some(item) = next(cursor, is_heads_turn) else { return next(cursor, !is_heads_turn) };
-        cursor.lead += item.len() as isize * if is_heads_turn { 1 } else { -1 };
+        let Some(item) = next(cursor, is_notices_turn) else {
+            return next(cursor, !is_notices_turn);
+        };
+        cursor.lead += item.len() as isize * if is_notices_turn { 1 } else { -1 };
         Some(item)
     }
 
     /// What is new since the link began, and else the newest of the rest.
-    fn next_head(&self, cursor: &mut Cursor, now: Instant) -> Option<Bytes> {
+    fn next_notice(&self, cursor: &mut Cursor, now: Instant) -> Option<Bytes> {
         cursor.news = cursor.news.max(self.news.start());
-        while cursor.heads.is_empty() {
-            let heads = if let Some((time, place)) = self.news.read(&mut cursor.news) {
-                self.heads.get(place).filter(|_| now < *time + NEWS_KEPT_FOR)
+        while cursor.latest.is_empty() {
+            let latest = if let Some((time, place)) = self.news.read(&mut cursor.news) {
+                self.latest.get(place).filter(|_| now < *time + NEWS_KEPT_FOR)
             } else {
-                let (place, heads) = self.heads.range(..cursor.backlog).next_back().unzip();
+                let (place, latest) = self.latest.range(..cursor.backlog).next_back().unzip();
                 cursor.backlog = place.copied().unwrap_or((0, FeedId([0; 16])));
-                Some(heads?)
+                Some(latest?)
             };
-            cursor.heads = heads.cloned().unwrap_or_default();
+            cursor.latest = latest.cloned().unwrap_or_default();
         }
-        cursor.heads.pop()
+        cursor.latest.pop()
     }
 
     /// Changes go first, so the rows that the link has been sent are always the current ones.

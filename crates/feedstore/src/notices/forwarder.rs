@@ -86,7 +86,7 @@ impl Forwarder {
             PostErrand::Peek(author) => {
                 let notices = Notices::caught_up(&self.notices).ok_or(Refusal::Busy)?;
                 let board = notices.board.lock();
-                Ok(wire::encode(&Vec::from_iter(board.holding(&author.feed()).heads())).into())
+                Ok(wire::encode(&Vec::from_iter(board.holding(&author.feed()).latest())).into())
             }
             PostErrand::Clock => Ok(wire::encode(&self.node.host.unix_time()).into()),
             PostErrand::Submit(proposal) => self.hold(*proposal).map(|()| Vec::new().into()),

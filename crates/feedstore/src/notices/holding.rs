@@ -1,15 +1,15 @@
-//! What one holder keeps of one feed: heads, which it spreads, and pins, which it has signed for.
+//! What one holder keeps of a feed: the latest notices, which it spreads, and the pins that it signed for.
 //!
 //! A pin is never dropped. It only passes to a notice that includes it (F1).
 
-use shelf_format::feed::{HEADS_MAX, Notice, heads};
+use shelf_format::feed::{LATEST_MAX, Notice, latest_notices};
 use shelf_net::wire;
 use shelf_node::spread::Digest;
 
 use super::Stamped;
 
 /// Open notices that a holder has signed for. Past this, it signs only for one that takes a pin over.
-pub const PINS_MAX: usize = HEADS_MAX;
+pub const PINS_MAX: usize = LATEST_MAX;
 
 #[derive(Clone, Default)]
 pub(super) struct Holding(pub Vec<Held>);
@@ -21,9 +21,9 @@ pub(super) struct Held {
     pub mark: [u8; 32],
     pub bytes: usize,
     pub is_pin: bool,
-    /// A head of all the notices.
-    pub is_head: bool,
-    /// A head of those whose edition has come.
+    /// Among the latest of all the notices.
+    pub is_latest: bool,
+    /// Among the latest of those whose edition has come.
     pub is_shown: bool,
     /// Whether it is either, or will be shown at the next edition.
     pub is_spread: bool,
@@ -32,8 +32,8 @@ pub(super) struct Held {
 impl Held {
     pub fn new(stamped: Stamped, is_pin: bool) -> Self {
         let (digest, bytes) = (stamped.digest(), wire::encode(&stamped).len());
-        let (mark, [is_head, is_shown, is_spread]) = (stamped.notice.mark(), [false; 3]);
-        Self { stamped, digest, mark, bytes, is_pin, is_head, is_shown, is_spread }
+        let (mark, [is_latest, is_shown, is_spread]) = (stamped.notice.mark(), [false; 3]);
+        Self { stamped, digest, mark, bytes, is_pin, is_latest, is_shown, is_spread }
     }
 
     pub fn notice(&self) -> &Notice {
@@ -42,7 +42,7 @@ impl Held {
 
     /// Whether the feed's state rests on it.
     pub fn is_live(&self) -> bool {
-        self.is_head || self.is_pin
+        self.is_latest || self.is_pin
     }
 }
 
@@ -51,22 +51,22 @@ impl Holding {
         self.0.iter().filter(move |it| chosen(it)).map(Held::notice)
     }
 
-    pub fn heads(&self) -> impl Iterator<Item = &Notice> {
-        self.notices(|it| it.is_head)
+    pub fn latest(&self) -> impl Iterator<Item = &Notice> {
+        self.notices(|it| it.is_latest)
     }
 
     pub fn is_closed(&self) -> bool {
-        self.heads().any(|it| it.closed.is_some())
+        self.latest().any(|it| it.closed.is_some())
     }
 
-    /// Whether a head or a pin includes `notice`, or no post can merge it any more.
+    /// Whether a latest notice or a pin includes `notice`, or no post can merge it any more.
     pub fn keeps(&self, notice: &Notice) -> bool {
         self.is_closed() || self.notices(Held::is_live).any(|it| it.includes(notice))
     }
 
     /// The shares of room that the feed has paid for.
     pub fn shares(&self) -> u8 {
-        self.heads().map(Notice::shares).max().unwrap_or(0)
+        self.latest().map(Notice::shares).max().unwrap_or(0)
     }
 
     pub fn bytes(&self) -> usize {
@@ -83,7 +83,7 @@ impl Holding {
         // A closing needs no pass, so it keeps the stamp that let its feed in.
         let is_second = |it: &Notice| !it.is_first_version();
         if stamped.notice.closed.is_some() && is_second(&stamped.notice) {
-            let earlier = self.0.iter().find(|it| it.is_head && is_second(it.notice()));
+            let earlier = self.0.iter().find(|it| it.is_latest && is_second(it.notice()));
             stamped.stamp = earlier.map_or(stamped.stamp, |it| it.stamped.stamp);
         }
         self.0.push(Held::new(stamped.clone(), is_pin));
@@ -97,7 +97,7 @@ impl Holding {
         let Some(heir) = self.heir_of(notice).map(|at| &mut self.0[at]) else { return false };
         heir.is_pin |= pins < pins_max && notice.closed.is_none();
         // A closing goes only for one that includes it, so it needs no pin.
-        heir.is_pin || notice.closed.is_some() && heir.is_head
+        heir.is_pin || notice.closed.is_some() && heir.is_latest
     }
 
     /// The first edition that a notice waits for.
@@ -117,11 +117,11 @@ impl Holding {
         // A busy feed must appear even to a holder whose clock is slow.
         let times = [now, self.next_edition(now).unwrap_or(now), u64::MAX];
         let [shown, next, all] = times.map(|time| {
-            let heads = heads(self.notices(|it| it.notice().edition <= time));
-            Vec::from_iter(self.0.iter().map(|it| heads.contains(&it.notice())))
+            let latest = latest_notices(self.notices(|it| it.notice().edition <= time));
+            Vec::from_iter(self.0.iter().map(|it| latest.contains(&it.notice())))
         });
         for (at, held) in self.0.iter_mut().enumerate() {
-            (held.is_shown, held.is_head) = (shown[at], all[at]);
+            (held.is_shown, held.is_latest) = (shown[at], all[at]);
             held.is_spread = shown[at] || next[at] || all[at];
         }
         self.0.retain(|it| it.is_spread || it.is_pin);
@@ -183,7 +183,7 @@ mod tests {
                         }
                     }
                     12..15 => {
-                        holders[other].clone().heads().for_each(|it| take(&mut holders[one], it))
+                        holders[other].clone().latest().for_each(|it| take(&mut holders[one], it))
                     }
                     15..18 => made.choose(rng).iter().for_each(|it| take(&mut holders[one], &it.0)),
                     18 => backups[one] = holders[one].clone(),
@@ -191,13 +191,16 @@ mod tests {
                 }
                 for (holder, owed) in holders.iter().zip(owed) {
                     assert_eq!(owed & !bits(&made, holder), 0, "F1, seed {seed}");
-                    assert!(holder.0.len() <= HEADS_MAX + PINS_MAX, "F4, seed {seed}");
+                    assert!(holder.0.len() <= LATEST_MAX + PINS_MAX, "F4, seed {seed}");
                 }
             }
             for (one, other) in (0..4 * 64).map(|it| (it % 8, it / 8 % 8)) {
-                holders[other].clone().heads().for_each(|it| take(&mut holders[one], it));
+                holders[other].clone().latest().for_each(|it| take(&mut holders[one], it));
             }
-            assert!(holders.iter().all(|it| it.heads().eq(holders[0].heads())), "F3, seed {seed}");
+            assert!(
+                holders.iter().all(|it| it.latest().eq(holders[0].latest())),
+                "F3, seed {seed}"
+            );
         }
     }
 

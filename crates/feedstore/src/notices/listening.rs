@@ -126,8 +126,8 @@ impl Listener {
     }
 
     fn announce(&self, board: &Board, feed: FeedId) {
-        let heads = Vec::from_iter(board.holding(&feed).notices(|it| it.is_shown));
-        self.notices.bulletin.write().set_heads(feed, &heads);
+        let latest = Vec::from_iter(board.holding(&feed).notices(|it| it.is_shown));
+        self.notices.bulletin.write().set_latest(feed, &latest);
         self.feeds.set(board.feeds() as i64);
     }
 

@@ -32,11 +32,11 @@ const UNLISTED_MAX: usize = 16;
 pub struct Stored {
     pub notice: Notice,
     pub stamp: Stamp,
-    pub is_head: bool,
+    pub is_latest: bool,
     pub is_pin: bool,
 }
 
-/// A feed's heads and pins. It is written with them, and is whole if they are all there.
+/// A feed's latest notices and pins. It is written with them, and is whole if they are all there.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Index {
     /// It rises with each change. It is at least the highest round, so that it counts nothing.
@@ -62,13 +62,13 @@ pub(super) struct Loaded {
     pub needed: Vec<Bytes>,
 }
 
-/// The heads and pins that a holder would start with.
+/// The latest notices and pins that a holder would start with.
 pub fn stored(disk: &Records) -> Vec<Stored> {
     let held = load(disk, u64::MAX).flat_map(|(_, loaded)| loaded.holding.0);
-    let stored = |Held { stamped: Stamped { notice, stamp }, is_head, is_pin, .. }| Stored {
+    let stored = |Held { stamped: Stamped { notice, stamp }, is_latest, is_pin, .. }| Stored {
         notice,
         stamp,
-        is_head,
+        is_latest,
         is_pin,
     };
     held.map(stored).collect()

@@ -126,8 +126,8 @@ impl Notices {
             let (mut board, moment) = (self.board.lock(), proposal.moment);
             let holding = board.holding(&notice.feed());
             // It may have come from another seat first.
-            let is_held = holding.heads().any(|it| it.includes(notice));
-            let is_alone = holding.heads().all(|it| notice.includes(it));
+            let is_held = holding.latest().any(|it| it.includes(notice));
+            let is_alone = holding.latest().all(|it| notice.includes(it));
             let is_taken = (is_held || may_follow(holding, notice, editions.next(moment)))
                 && self.rations.lock().take(notice, moment, self.now());
             if !is_taken && !is_held || !is_alone && notice.closed.is_none() {
@@ -149,7 +149,7 @@ impl Notices {
             return self.is_caught_up().then(vote).ok_or(Refusal::Busy);
         };
         let has_reached =
-            || self.board.lock().holding(&notice.feed()).heads().any(|it| it.includes(notice));
+            || self.board.lock().holding(&notice.feed()).latest().any(|it| it.includes(notice));
         let deadline = Instant::now() + SPREAD_WAIT;
         while !has_reached() && Instant::now() < deadline {
             sleep(SPREAD_CHECK).await;
@@ -206,13 +206,13 @@ impl Notices {
     }
 }
 
-/// A post must name every head, and so must a closing that names any. A further closing must not
-/// contradict all the earlier ones.
+/// A post must name every latest notice, and so must a closing that names any.
+/// A further closing must not contradict all the earlier ones.
 fn may_follow(holding: &Holding, notice: &Notice, edition: u64) -> bool {
     let follows = match notice.closed {
-        None => holding.heads().all(|it| notice.includes(it)),
-        Some(_) if holding.is_closed() => holding.heads().any(|it| notice.includes(it)),
-        Some(_) => !holding.heads().any(|it| notice.has_missed(it)),
+        None => holding.latest().all(|it| notice.includes(it)),
+        Some(_) if holding.is_closed() => holding.latest().any(|it| notice.includes(it)),
+        Some(_) => !holding.latest().any(|it| notice.has_missed(it)),
     };
     follows && notice.edition == edition
 }

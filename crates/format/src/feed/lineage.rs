@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 use super::{Notice, notice::Form};
 
 /// The most branches of an open feed that are shown.
-pub const HEADS_MAX: usize = 4;
+pub const LATEST_MAX: usize = 4;
 /// The most closings with different contents that are kept. So many can have pushed out the owner's,
 /// so they stand by nothing.
 pub const CLOSINGS_MAX: usize = 8;
 
 /// A notice names between this many and twice as many of its ancestors.
 const GENERATION: usize = 16;
-const OLDER_MAX: usize = GENERATION + 2 * HEADS_MAX;
+const OLDER_MAX: usize = GENERATION + 2 * LATEST_MAX;
 
 /// Higher for a closing than for any post, for a stricter closing, and for a later round.
 pub type Rank = (Option<Reverse<u64>>, u64);
@@ -129,29 +129,29 @@ impl Notice {
 
 /// The state of a feed with these notices, highest first: its closings, or else its newest branches.
 /// A branch that is below a floor cannot be told from an ancestor, and is left out.
-pub fn heads<'a>(notices: impl IntoIterator<Item = &'a Notice>) -> Vec<&'a Notice> {
-    let (all, mut heads) = (highest_first(notices), Vec::<&Notice>::new());
+pub fn latest_notices<'a>(notices: impl IntoIterator<Item = &'a Notice>) -> Vec<&'a Notice> {
+    let (all, mut latest) = (highest_first(notices), Vec::<&Notice>::new());
     let is_closed = all.first().is_some_and(|it| it.closed.is_some());
     for notice in all.into_iter().filter(|it| it.closed.is_some() == is_closed) {
-        let hides = |head: &&Notice| {
-            let is_below = !is_closed && !head.is_first_version() && head.floor() >= notice.round;
-            is_below || head.includes(notice)
+        let hides = |kept: &&Notice| {
+            let is_below = !is_closed && !kept.is_first_version() && kept.floor() >= notice.round;
+            is_below || kept.includes(notice)
         };
-        if heads.len() < [HEADS_MAX, CLOSINGS_MAX][usize::from(is_closed)]
-            && !heads.iter().any(hides)
+        if latest.len() < [LATEST_MAX, CLOSINGS_MAX][usize::from(is_closed)]
+            && !latest.iter().any(hides)
         {
-            heads.push(notice);
+            latest.push(notice);
         }
     }
-    heads
+    latest
 }
 
-/// What a post must merge: the heads, and as many more that no other notice includes.
+/// What a post must merge: the latest notices, and as many more that no other notice includes.
 pub fn parents<'a>(notices: impl IntoIterator<Item = &'a Notice>) -> Vec<&'a Notice> {
     let all = highest_first(notices);
-    let mut parents = heads(all.iter().copied());
+    let mut parents = latest_notices(all.iter().copied());
     for (at, notice) in all.iter().enumerate() {
-        if parents.len() < 2 * HEADS_MAX
+        if parents.len() < 2 * LATEST_MAX
             && all[0].closed.is_none()
             && !parents.contains(notice)
             && !all[..at].iter().any(|it| it.includes(notice))

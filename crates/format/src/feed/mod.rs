@@ -1,6 +1,6 @@
 //! Feeds: numbered series of entries, signed by one key. `docs/reference/feeds.md` specifies the bytes.
 //!
-//! An [`Address`] finds and decrypts a feed's [`heads`]: its newest [`Notice`], or several after a
+//! An [`Address`] finds and decrypts a feed's [`latest_notices`]: one [`Notice`], or several after a
 //! fork. A notice holds the key of a [`Page`], which is an ordinary file that lists the latest
 //! entries and links to other pages. Every link is a file key, so the notice's signature covers
 //! every entry (R18).
@@ -15,7 +15,7 @@ mod versions;
 
 pub use address::{Address, AddressError, FeedId, FeedSecret, NAME_BYTES_MAX, SecretError};
 pub use label::{Label, LabelError, Mark};
-pub use lineage::{CLOSINGS_MAX, HEADS_MAX, Rank, heads, parents};
+pub use lineage::{CLOSINGS_MAX, LATEST_MAX, Rank, latest_notices, parents};
 pub use notice::{Author, Brief, Headlines, NOTICE_BYTES_MAX, Notice};
 pub use page::{
     COPIES_MAX, Entry, Keys, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer, TITLE_BYTES_MAX,

@@ -7,9 +7,9 @@ use proptest::{prelude::*, test_runner::RngSeed};
 use shelf_format::{
     FileKey,
     feed::{
-        Address, AddressError, CLOSINGS_MAX, COPIES_MAX, Entry, FeedSecret, HEADS_MAX, Keys, Link,
+        Address, AddressError, CLOSINGS_MAX, COPIES_MAX, Entry, FeedSecret, Keys, LATEST_MAX, Link,
         NAME_BYTES_MAX, NOTICE_BYTES_MAX, Notice, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer,
-        SecretError, TITLE_BYTES_MAX, heads, parents, v1,
+        SecretError, TITLE_BYTES_MAX, latest_notices, parents, v1,
     },
     layout::OpenError,
 };
@@ -170,7 +170,9 @@ fn a_notice_names_at_least_sixteen_ancestors_and_hides_all_the_others() {
     for (at, notice) in line.iter().enumerate() {
         assert!(line[at.saturating_sub(16)..=at].iter().all(|it| notice.includes(it)));
         assert!(
-            line[..at].iter().all(|it| heads([it, notice]) == [notice] && !it.includes(notice))
+            line[..at]
+                .iter()
+                .all(|it| latest_notices([it, notice]) == [notice] && !it.includes(notice))
         );
     }
     assert_eq!(parents([&line[0], &line[90], &line[99]]), [&line[99], &line[0]]);
@@ -182,7 +184,7 @@ fn a_notice_names_at_least_sixteen_ancestors_and_hides_all_the_others() {
 fn a_post_that_knew_nothing_of_a_long_feed_hides_nothing_and_is_not_hidden() {
     let (line, afresh) =
         (chain(&[], 100), secret(1).notice(&[], EDITION + 200, &Pointer::default(), None));
-    assert_eq!(heads(line.iter().chain([&afresh])), [&afresh, &line[99]]);
+    assert_eq!(latest_notices(line.iter().chain([&afresh])), [&afresh, &line[99]]);
 }
 
 #[test]
@@ -190,8 +192,8 @@ fn notices_of_version_1_form_one_line_which_a_later_notice_continues() {
     let old = [1, 2, 3]
         .map(|round| v1::Notice::new(&secret(1), (round, 1), None, &Pointer::default()).into());
     let next = chain(&old[1..2], 1).remove(0);
-    assert_eq!(heads(&old), [&old[2]]);
-    assert_eq!(heads(old.iter().chain([&next])), [&next, &old[2]]);
+    assert_eq!(latest_notices(&old), [&old[2]]);
+    assert_eq!(latest_notices(old.iter().chain([&next])), [&next, &old[2]]);
 }
 
 #[test]
@@ -201,14 +203,14 @@ fn a_closing_includes_only_laxer_ones_of_its_content_unless_it_withdraws_all() {
     let [first, stricter] = [7, 3].map(|number| secret.closing(EDITION, number, &own));
     let (repeat, rival) =
         (secret.closing(EDITION + 1, 7, &own), secret.closing(EDITION, 2, &other));
-    assert_eq!(heads([&open, &repeat, &first]), [&first]);
-    assert_eq!(heads([&first, &stricter, &rival]), [&rival, &stricter]);
+    assert_eq!(latest_notices([&open, &repeat, &first]), [&first]);
+    assert_eq!(latest_notices([&first, &stricter, &rival]), [&rival, &stricter]);
     let withdrawal = secret.closing(EDITION, 0, &other);
-    assert_eq!(heads([&first, &rival, &withdrawal]), [&withdrawal]);
+    assert_eq!(latest_notices([&first, &rival, &withdrawal]), [&withdrawal]);
     assert_eq!(withdrawal.open(&secret.address()), Ok(Pointer::default()));
     let flood =
         (1..20).map(|it| secret.closing(EDITION, 1, &Pointer::default().advanced(link(it, 1))));
-    assert_eq!(heads(&Vec::from_iter(flood)).len(), CLOSINGS_MAX);
+    assert_eq!(latest_notices(&Vec::from_iter(flood)).len(), CLOSINGS_MAX);
 }
 
 #[test]
@@ -290,8 +292,8 @@ proptest! {
 
     /// Each notice follows any few of those before it.
     #[test]
-    fn no_notice_is_a_head_beside_its_descendant(
-        picks in prop::collection::vec(prop::collection::vec(prop_oneof![4 => 0..3usize, 1 => 0..60usize], 1..=2 * HEADS_MAX), 60),
+    fn no_notice_is_among_the_latest_beside_its_descendant(
+        picks in prop::collection::vec(prop::collection::vec(prop_oneof![4 => 0..3usize, 1 => 0..60usize], 1..=2 * LATEST_MAX), 60),
     ) {
         let (mut all, mut ancestors) = (chain(&[], 1), vec![std::collections::BTreeSet::new()]);
         for picks in picks {
@@ -303,7 +305,7 @@ proptest! {
             for (at, other) in all.iter().enumerate() {
                 let is_ancestor = ancestors[all.len()].contains(&at);
                 prop_assert!(is_ancestor || !notice.includes(other));
- prop_assert!(!is_ancestor || heads([other, &notice]) == [&notice]);
+ prop_assert!(!is_ancestor || latest_notices([other, &notice]) == [&notice]);
             }
             prop_assert!(notice.is_signed() && parents.iter().all(|it| notice.includes(it)));
             all.push(notice);

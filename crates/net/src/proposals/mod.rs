@@ -51,7 +51,8 @@ pub enum PostErrand {
     /// Answer: the [`Tally`] of the proposal with this nonce, or `Busy` while it is being made.
     /// If the poster's circuit to the `courier` that holds it has ended, another asks that one.
     Collect { courier: ServerId, nonce: [u8; 16] },
-    /// Signs [`PEEK`]. Answer: the courier's heads as a `Vec<Notice>`, even before their editions.
+    /// Signs [`PEEK`]. Answer: the courier's latest notices as a `Vec<Notice>`, even before
+    /// their editions.
     Peek(Author),
 }
 
@@ -77,7 +78,7 @@ pub enum Step {
     Look,
     /// Also takes or keeps a place in line. The turn only saves a page from being made in vain.
     Claim(Place),
-    /// A notice that names the feed's heads. It ends the turn of `poster`.
+    /// A notice that names the feed's latest notices. It ends the turn of `poster`.
     Announce { notice: Notice, poster: [u8; 16] },
     /// A closing notice. It needs no claim, or a thief could keep it out.
     Close(Notice),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{
-    feed::{CLOSINGS_MAX, HEADS_MAX, Notice, Rank, parents},
+    feed::{CLOSINGS_MAX, LATEST_MAX, Notice, Rank, parents},
     signing::Signature,
 };
 
@@ -13,8 +13,8 @@ use crate::{
     wire,
 };
 
-/// A holder's heads and pins, and those of a tally.
-const NOTICES_MAX: usize = CLOSINGS_MAX + HEADS_MAX;
+/// A holder's latest notices and pins, and those of a tally.
+const NOTICES_MAX: usize = CLOSINGS_MAX + LATEST_MAX;
 
 /// What a server says to a proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub enum Outcome {
 /// One server's answer to a proposal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vote {
-    /// Its heads and pins, but for the proposal's own notice.
+    /// Its latest notices and pins, but for the proposal's own notice.
     notices: Vec<Notice>,
     signed: Signed,
 }
@@ -66,7 +66,7 @@ impl Outcome {
 impl Vote {
     const LABEL: &str = "lanternshelf 5 feed vote";
 
-    /// Signs a vote on `proposal`, by a server with these heads and pins.
+    /// Signs a vote on `proposal`, by a server with these latest notices and pins.
     pub fn sign(
         voter: &Identity,
         role: VoterRole,

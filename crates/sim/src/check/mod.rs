@@ -39,7 +39,7 @@ pub enum Promise {
     /// After the faults and one more post, a new follower lists every confirmed entry that has an
     /// unharmed signer, unless the feed is closed.
     F2,
-    /// Holders that have compared have equal heads.
+    /// Holders that have compared have equal latest notices.
     F3,
     /// Replays never take a feed past its bound.
     F4,

@@ -13,7 +13,7 @@ use shelf_server::notices::{Stamped, Stored};
 use super::{Promise, Verdict};
 use crate::cluster::SimServer;
 
-/// Four heads and four pins.
+/// Four latest notices and four pins.
 const OPEN_MAX: usize = 8;
 const CLOSINGS_MAX: usize = 8;
 const OPERATORS_MIN: usize = 3;
@@ -30,7 +30,7 @@ pub struct Watch {
 }
 
 /// The servers that have had a confirmed notice on disk, and have not been harmed since. That asks
-/// more than F2, which counts only signers, and is fair while a feed has few enough heads.
+/// more than F2, which counts only signers, and is fair while a feed has few enough branches.
 #[derive(Clone, Default)]
 pub struct Replicas(Rc<RefCell<BTreeSet<ServerId>>>);
 
@@ -118,12 +118,12 @@ impl Watch {
     }
 
     /// F3, for holders that have had time to compare.
-    pub fn check_heads(&self, holders: &[&SimServer]) -> Verdict {
-        let heads = |server: &SimServer| {
-            let heads = self.held_by(&server.id()).iter().filter(|it| it.is_head);
-            BTreeSet::from_iter(heads.map(|it| it.notice.digest()))
+    pub fn check_latest(&self, holders: &[&SimServer]) -> Verdict {
+        let latest = |server: &SimServer| {
+            let latest = self.held_by(&server.id()).iter().filter(|it| it.is_latest);
+            BTreeSet::from_iter(latest.map(|it| it.notice.digest()))
         };
-        match holders.windows(2).find(|pair| heads(pair[0]) != heads(pair[1])) {
+        match holders.windows(2).find(|pair| latest(pair[0]) != latest(pair[1])) {
             Some(pair) => {
                 let [one, other] = [pair[0], pair[1]].map(|it| it.machine.id().0);
                 Err(format!("servers {one} and {other} have different heads"))

@@ -15,7 +15,7 @@ use super::{
     proposer::{Base, Proposer},
 };
 use crate::{Client, PublishError, feeds::ENTRIES_MAX};
-use shelf_format::feed::{Entry, FeedSecret, HEADS_MAX, Link, PAGE_ENTRIES_MAX, Page, Pointer};
+use shelf_format::feed::{Entry, FeedSecret, LATEST_MAX, Link, PAGE_ENTRIES_MAX, Page, Pointer};
 use shelf_net::time::{Instant, sleep};
 
 /// A poster whose announcement has failed this often gives up.
@@ -136,7 +136,7 @@ impl<'a> Attempts<'a> {
             && !self.must_move(places)?
         {
             // Only a new page takes these links out of the notice, and too many would spoil the feed.
-            if pointer.merged.len() >= 2 * HEADS_MAX {
+            if pointer.merged.len() >= 2 * LATEST_MAX {
                 return Err(PostError::Tangled(self.history.entries[places[0]].0));
             }
             return Ok(Some(self.history.posted(places[0])));

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shelf_format::feed::{
-    CLOSINGS_MAX, Entry, FeedSecret, HEADS_MAX, Link, Notice, Pointer, heads,
+    CLOSINGS_MAX, Entry, FeedSecret, LATEST_MAX, Link, Notice, Pointer, latest_notices,
 };
 use shelf_net::{
     notices::feed_subject,
@@ -23,7 +23,7 @@ pub struct Closing {
     pub number: u64,
     /// The number of the feed's newest entry.
     pub last: u64,
-    /// The feed's heads, highest first, and then the pins that a post would merge too.
+    /// The feed's latest notices, highest first, and then the pins that a post would merge too.
     seen: Vec<Notice>,
     /// Whether the owner means to stand by every entry.
     is_of_all: bool,
@@ -164,13 +164,13 @@ impl Closing {
     /// What each earlier closing leads followers to, or else the one way to all open branches, and
     /// how many of those it has no room for.
     fn contents(&self, secret: &FeedSecret) -> (Vec<Pointer>, usize) {
-        let (heads, pins) = self.seen.split_at(heads(&self.seen).len());
+        let (latest, pins) = self.seen.split_at(latest_notices(&self.seen).len());
         let open = |it: &Notice| it.open(&secret.address()).ok();
-        let opened = Vec::from_iter(heads.iter().filter_map(open));
+        let opened = Vec::from_iter(latest.iter().filter_map(open));
         if self.earlier().is_some() {
             return (opened, 0);
         }
-        // A closing is free only while it takes little more room than one head.
+        // A closing is free only while it takes little more room than one notice.
         let shorten = |link: &mut Link| link.keys = link.keys[0].clone().into();
         let mut pinned = Vec::from_iter(pins.iter().filter_map(open));
         pinned
@@ -182,7 +182,7 @@ impl Closing {
         let tips = opened.iter().chain(&pinned).flat_map(|it| it.newest.iter().chain(&it.merged));
         let is_tip = |link: &Link| tips.clone().any(|it| it.keys[0] == link.keys[0]);
         all.merged.sort_by_key(|link| !is_tip(link));
-        let left_out = all.merged.split_off(all.merged.len().min(2 * HEADS_MAX - 1));
+        let left_out = all.merged.split_off(all.merged.len().min(2 * LATEST_MAX - 1));
         all.merged.iter_mut().for_each(shorten);
         (vec![all], left_out.iter().filter(|it| is_tip(it)).count())
     }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use shelf_format::{
     Pass,
-    feed::{FeedSecret, Notice, heads, parents},
+    feed::{FeedSecret, Notice, latest_notices, parents},
 };
 use shelf_net::{
     errand::{Errand, Refusal},
@@ -89,7 +89,7 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    /// The heads that the client's couriers have. It takes no moment, but proves nothing.
+    /// The latest notices that the client's couriers have. It takes no moment, but proves nothing.
     pub(super) async fn peek(&self) -> Result<Vec<Notice>, PostError> {
         let (started, feed) = (Instant::now(), self.secret.address().id());
         while self.client.carrier().awake_since(started) < STEP_TIME_MIN {
@@ -99,7 +99,7 @@ impl<'a> Delivery<'a> {
             if !answers.is_empty() {
                 let genuine =
                     answers.iter().flatten().filter(|it| it.feed() == feed && it.is_signed());
-                return Ok(heads(genuine).into_iter().cloned().collect());
+                return Ok(latest_notices(genuine).into_iter().cloned().collect());
             }
             sleep(RETRY_WAIT).await;
         }

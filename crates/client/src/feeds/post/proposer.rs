@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, convert::Infallible, ops::Range, time::Duration};
 
 use shelf_format::{
-    feed::{FeedSecret, Notice, Page, Pointer, heads},
+    feed::{FeedSecret, Notice, Page, Pointer, latest_notices},
     layout::OpenError,
 };
 use shelf_net::{
@@ -44,7 +44,8 @@ impl Base {
             _ => Err(PostError::Spoiled),
         };
         let mut opened = parents.iter().map(open).collect::<Result<Vec<_>, _>>()?;
-        let (mut pointer, least) = (Pointer::merging(opened.clone()), heads(&parents).len());
+        let (mut pointer, least) =
+            (Pointer::merging(opened.clone()), latest_notices(&parents).len());
         // A pin that finds no room stays with its signers, for the next post.
         while !pointer.can_advance() && parents.len() > least {
             parents.pop();
@@ -67,7 +68,7 @@ impl Base {
 
     /// The shares of room that the feed has paid for.
     pub(super) fn shares(&self) -> u8 {
-        heads(&self.parents).into_iter().map(Notice::shares).max().unwrap_or(0)
+        latest_notices(&self.parents).into_iter().map(Notice::shares).max().unwrap_or(0)
     }
 }
 

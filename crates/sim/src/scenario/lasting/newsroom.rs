@@ -126,11 +126,11 @@ impl Play<'_> {
         self.stage.count(|it| it.forks = self.newsroom.ledger.borrow().shared_numbers());
         drop(home);
 
-        let have_equal_heads = || {
+        let have_equal_notices = || {
             self.look_at_notices();
-            self.notices.borrow().check_heads(&self.holders())
+            self.notices.borrow().check_latest(&self.holders())
         };
-        self.stage.judge(Promise::F3, within(COMPARING, have_equal_heads).await);
+        self.stage.judge(Promise::F3, within(COMPARING, have_equal_notices).await);
     }
 
     pub(super) fn look_at_notices(&self) {
@@ -140,7 +140,7 @@ impl Play<'_> {
                 let kept = |Stamped { notice, stamp }| Stored {
                     notice,
                     stamp,
-                    is_head: false,
+                    is_latest: false,
                     is_pin: false,
                 };
                 held.extend(self.notices.borrow().seen().cloned().map(kept));

@@ -167,8 +167,8 @@ async fn survives(world: World, servers: usize, copies: usize, goes_for_page: bo
         .flow()
         .call(Errand::Feed(FeedErrand::Lookup(address.id())), Default::default())
         .await;
-    let heads: Vec<shelf_format::feed::Notice> = wire::decode(&lookup.unwrap().bytes).unwrap();
-    let pointer = heads[0].open(&address).unwrap();
+    let latest: Vec<shelf_format::feed::Notice> = wire::decode(&lookup.unwrap().bytes).unwrap();
+    let pointer = latest[0].open(&address).unwrap();
     let pages = pointer.newest.iter().chain(&pointer.mirrored).flat_map(|link| link.keys.to_vec());
     let keys: Vec<FileKey> =
         if goes_for_page { pages.collect() } else { reporter.feeds.stories()[1].keys.clone() };

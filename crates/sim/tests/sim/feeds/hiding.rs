@@ -46,7 +46,7 @@ pub fn spoil(world: &World, chosen: impl Fn(&Item) -> bool + Send + 'static) -> 
     })
 }
 
-pub fn is_head(item: &Item) -> bool {
+pub fn is_latest(item: &Item) -> bool {
     matches!(item, Item::Head(_))
 }
 
@@ -69,7 +69,7 @@ fn three_lying_couriers_in_a_row_hide_an_entry_only_briefly() {
                 async move { honest.answer(errand).await }.boxed()
             })));
         }
-        let _guards_lie = spoil(&world, is_head);
+        let _guards_lie = spoil(&world, is_latest);
         let reader = User::reader(&cluster).await;
         reader.follow(&feed);
         sleep(900 * SECOND).await;
@@ -88,7 +88,7 @@ async fn post_old(cluster: &Cluster, reporter: &User, feed: &FeedSecret) -> (Not
     (wire::decode::<Vec<Notice>>(&answer.unwrap().bytes).unwrap().remove(0), key)
 }
 
-/// The next `count` couriers that are asked for a feed's heads stand by `old` for good.
+/// The next `count` couriers that are asked for a feed's latest notices stand by `old` for good.
 fn recruit(cluster: &Cluster, count: usize, old: &[&Notice]) {
     let liars = Arc::new(Mutex::new(BTreeSet::new()));
     for courier in cluster.house(House::Courier) {
@@ -119,7 +119,7 @@ fn couriers_that_stand_by_an_old_notice_hide_nothing_from_a_reader_who_comes_bac
         reporter.client.machine.kill();
         sleep(200 * SECOND).await;
         for (liars, has_index, is_kept) in [(3, false, true), (1, true, true), (4, true, false)] {
-            let _guards_lie = spoil(&world, move |it| !has_index || is_head(it));
+            let _guards_lie = spoil(&world, move |it| !has_index || is_latest(it));
             recruit(&cluster, liars, &[&old]);
             let reader = User::reader(&cluster).await;
             match is_kept {
@@ -138,7 +138,7 @@ fn couriers_that_stand_by_an_old_notice_hide_nothing_from_a_reader_who_comes_bac
 fn its_guards_and_four_couriers_in_a_row_hide_no_news_from_a_reader_who_is_online() {
     World::run(5, async |world| {
         let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
-        let _guards_lie = spoil(&world, is_head);
+        let _guards_lie = spoil(&world, is_latest);
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let (old, key) = post_old(&cluster, &reporter, &feed).await;
         reporter.follow(&feed);
@@ -168,7 +168,7 @@ fn one_honest_guard_beats_any_number_of_lying_couriers() {
 #[test]
 fn a_reader_is_told_while_its_guards_and_five_couriers_hide_an_entry_and_gets_it_once_one_stops() {
     let lies: [fn(&Item) -> bool; 3] =
-        [is_head, |it| !matches!(it, Item::Add(_)), |it| !matches!(it, Item::Seals { .. })];
+        [is_latest, |it| !matches!(it, Item::Add(_)), |it| !matches!(it, Item::Seals { .. })];
     let cases = lies.into_iter().flat_map(|lie| [(lie, 0), (lie, 1)]);
     crate::in_parallel(cases, |&(lie, shown)| {
         World::run(6, async |world| {

@@ -18,7 +18,7 @@ fn by_hand<'a>(cluster: &'a Cluster, feed: &'a FeedSecret) -> ByHand<'a> {
     ByHand::through(cluster, feed, &cluster.servers[2])
 }
 
-/// The heads that every holder shows (F3).
+/// The latest notices that every holder shows (F3).
 async fn shown(cluster: &Cluster, feed: &FeedSecret) -> Vec<Notice> {
     let answers = join_all(holders(cluster).into_iter().map(|it| look_up(it, feed))).await;
     assert!(answers.iter().all(|it| *it == answers[0]), "holders show different heads");

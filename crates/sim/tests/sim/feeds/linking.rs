@@ -84,7 +84,7 @@ pub async fn stack_owners(
 /// The readers' circuits while they catch up, and those that began during steady posting.
 async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Vec<Circuit>; 2] {
     // So that catching up takes lookups.
-    let guards_lie = hiding::spoil(&world, hiding::is_head);
+    let guards_lie = hiding::spoil(&world, hiding::is_latest);
     let crowd = Crowd::gather(&world, feeds, readers).await;
     let seen = Seen::default();
     for courier in crowd.cluster.house(House::Courier) {

@@ -95,7 +95,7 @@ fn a_post_that_the_feed_has_left_far_behind_stays_with_its_signer_until_the_next
         for _ in 0..2 {
             sleep(2 * cluster.plan.grace).await;
             let held =
-                |it| Vec::from_iter(on_disk(it).into_iter().map(|it| (it.is_head, it.is_pin)));
+                |it| Vec::from_iter(on_disk(it).into_iter().map(|it| (it.is_latest, it.is_pin)));
             assert_eq!(
                 (held(all[0]), held(all[1])),
                 (vec![(false, true), (true, false)], vec![(true, true)])

@@ -230,12 +230,14 @@ enum Finish {
     Elsewhere,
 }
 
-/// Afterwards every holder has `notice` as a head that it has not signed for.
+/// Afterwards every holder has `notice` as a latest notice that it has not signed for.
 async fn bring_back(cluster: &Cluster, notice: &Notice) {
     tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, notice).await;
     sleep(40 * SECOND).await;
     for holder in holders(cluster) {
-        assert!(on_disk(holder).iter().any(|it| it.notice == *notice && it.is_head && !it.is_pin));
+        assert!(
+            on_disk(holder).iter().any(|it| it.notice == *notice && it.is_latest && !it.is_pin)
+        );
     }
 }
 

@@ -103,7 +103,7 @@ fn feeds_outlast_the_retirement_of_all_holders_that_have_room_for_them() {
     });
 }
 
-/// B552. The fifth branch is no head, and every heir has three pins.
+/// B552. The fifth branch is not among the latest, and every heir has three pins.
 #[test]
 fn a_retirement_waits_until_heirs_can_keep_its_pin_or_the_feed_is_closed() {
     for closes in [false, true] {
