@@ -35,7 +35,7 @@ const ROWS_LABEL: &str = "lanternshelf 6 feed index";
 const MARK_BITS: u32 = 24;
 /// Set in the rows that are all hash.
 const LONG: Row = 1 << 63;
-/// A notice may reach the panel so many seconds after its edition.
+/// A notice may reach the panel so many seconds after its release time.
 const SPREAD_SECONDS: u64 = 5;
 
 /// Three bytes of a feed's id and three of its state. See [`rows`] for the exceptions.
@@ -147,7 +147,7 @@ impl LatestNotice {
         }
     }
 
-    pub fn edition(&self) -> u64 {
+    pub fn release_time(&self) -> u64 {
         match self {
             Self::Brief(brief) => brief.edition,
             Self::Whole(notice) => notice.edition,
@@ -221,11 +221,11 @@ impl Index {
         &self.rows
     }
 
-    /// Judges the `known` state of a feed, with its edition.
+    /// Judges the `known` state of a feed, with its release time.
     pub fn standing(&self, feed: FeedId, known: Option<(State, u64)>, now: u64) -> Standing {
         let says = |differences: &&Vec<Row>| {
             let has = |row| self.rows.binary_search(&row).is_ok() != differences.contains(&row);
-            let Some((state, edition)) = known else {
+            let Some((state, release_time)) = known else {
                 let mut own = rows_of(&self.rows, feed).iter().chain(rows_of(differences, feed));
                 return !own.any(|row| has(*row));
             };
@@ -233,7 +233,7 @@ impl Index {
             let since = self.time.saturating_sub(SPREAD_SECONDS)..=self.time + 2 * ROUND.as_secs();
             has(state.short(feed))
                 || has(state.long(feed))
-                || since.contains(&edition) && !has(stem(feed))
+                || since.contains(&release_time) && !has(stem(feed))
         };
         match self.differences.iter().filter(says).count() {
             _ if self.time.abs_diff(now) > FRESH_SECONDS => Standing::Unknown,

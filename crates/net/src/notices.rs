@@ -1,4 +1,4 @@
-//! How clients and servers talk about feeds: errands and editions.
+//! How clients and servers talk about feeds: errands and release times.
 //!
 //! Every holder keeps the latest notices of every feed. [`crate::proposals`] confirms and numbers posts.
 
@@ -35,7 +35,7 @@ pub enum FeedErrand {
 /// The fixed moments at which one feed's entries appear. Each feed has its own, so that a
 /// follower's feeds do not all need a circuit at once.
 #[derive(Clone, Copy, Debug)]
-pub struct Editions {
+pub struct ReleaseTimes {
     period: u64,
     phase: u64,
 }
@@ -59,20 +59,20 @@ pub fn feed_subject(feed: FeedId, share: u8) -> StripeName {
     StripeName(blake3::derive_key("lanternshelf 1 feed subject", &[&feed.0[..], &[share]].concat()))
 }
 
-impl Editions {
-    /// The editions of `feed`.
+impl ReleaseTimes {
+    /// The release times of `feed`.
     pub fn of(network: &Network, feed: FeedId) -> Self {
         let period = Self::period(network).as_secs();
         let start = feed.0.last_chunk().expect("an id has 16 bytes");
         Self { period, phase: u64::from_le_bytes(*start) % period }
     }
 
-    /// The time between a feed's editions: the grace period, up to ten minutes.
+    /// The time between a feed's release times: the grace period, up to ten minutes.
     pub fn period(network: &Network) -> Duration {
         network.grace.clamp(Duration::from_secs(1), PERIOD_MAX)
     }
 
-    /// The first edition at or after `time`.
+    /// The first release time at or after `time`.
     pub fn next(self, time: u64) -> u64 {
         time.saturating_add((self.phase + self.period - time % self.period) % self.period)
     }
@@ -83,14 +83,15 @@ impl Editions {
     }
 
     /// The first *moment* at or after `time`. Couriers pass proposals on only then, so the servers
-    /// that order a feed's posts learn no finer time. Each edition is one.
+    /// that order a feed's posts learn no finer time. Each release time is one.
     pub fn next_moment(self, time: u64) -> u64 {
-        let edition = self.next(time);
-        let before = (0..MOMENTS).map(|back| edition.saturating_sub(back * self.period / MOMENTS));
-        before.filter(|moment| *moment >= time).min().unwrap_or(edition)
+        let release_time = self.next(time);
+        let before =
+            (0..MOMENTS).map(|back| release_time.saturating_sub(back * self.period / MOMENTS));
+        before.filter(|moment| *moment >= time).min().unwrap_or(release_time)
     }
 
-    /// The latest edition that a notice may name at `now`. It allows for clocks that differ.
+    /// The latest release time that a notice may name at `now`. It allows for clocks that differ.
     pub fn horizon(self, now: u64) -> u64 {
         now + self.period + 2 * SKEW_MAX.as_secs()
     }

@@ -59,7 +59,7 @@ pub struct Heard {
 struct LatestNotices {
     /// By feed and serial, with what each takes.
     all: BTreeMap<(FeedId, u64), (LatestNotice, usize)>,
-    by_edition: BTreeSet<(u64, (FeedId, u64))>,
+    by_release_time: BTreeSet<(u64, (FeedId, u64))>,
     bytes: usize,
 }
 
@@ -100,7 +100,7 @@ impl Heard {
     pub fn since(&self, feed: FeedId, serial: u64) -> Vec<LatestNotice> {
         let kept = self.guards.values().flat_map(|it| it.of(feed, serial));
         let mut latest = Vec::from_iter(kept.map(|(_, (notice, _))| notice.clone()));
-        latest.sort_by_key(LatestNotice::edition);
+        latest.sort_by_key(LatestNotice::release_time);
         latest
     }
 
@@ -112,12 +112,12 @@ impl Heard {
         if let Some(first) = { latest.of(key.0, 0).nth_back(CLOSINGS_MAX - 1).map(|(it, _)| *it) } {
             latest.remove(first);
         }
-        latest.by_edition.insert((notice.edition(), key));
+        latest.by_release_time.insert((notice.release_time(), key));
         latest.all.insert(key, (notice, bytes));
         (latest.bytes, self.serial) = (latest.bytes + bytes, self.serial + 1);
         while self.guards.values().map(|it| it.bytes).sum::<usize>() > KEPT_BYTES_MAX
             && let Some(most) = self.guards.values_mut().max_by_key(|it| it.bytes)
-            && let Some(&(_, oldest)) = most.by_edition.first()
+            && let Some(&(_, oldest)) = most.by_release_time.first()
         {
             most.remove(oldest);
         }
@@ -135,7 +135,7 @@ impl LatestNotices {
 
     fn remove(&mut self, key: (FeedId, u64)) {
         if let Some((notice, bytes)) = self.all.remove(&key) {
-            self.by_edition.remove(&(notice.edition(), key));
+            self.by_release_time.remove(&(notice.release_time(), key));
             self.bytes -= bytes;
         }
     }

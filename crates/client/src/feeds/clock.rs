@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::Rng;
 use shelf_net::{
     errand::Errand,
-    notices::{Editions, FeedErrand, SKEW_MAX},
+    notices::{FeedErrand, ReleaseTimes, SKEW_MAX},
     proposals::PostErrand,
     time::{Instant, sleep, timeout},
     wire,
@@ -37,7 +37,7 @@ pub(super) async fn keep_right(carrier: Carrier) {
         }
         if answers.is_empty() {
             // As with a lookup, a guard must not choose the moment.
-            let delay = Editions::period(&carrier.directory().network())
+            let delay = ReleaseTimes::period(&carrier.directory().network())
                 .mul_f64(carrier.host().rng().random());
             sleep(delay).await;
         }

@@ -57,8 +57,9 @@ pub(super) struct Feed {
     pub(super) queue: Vec<(Rank, Place)>,
     /// When it last got a circuit.
     pub(super) served_at: Option<Instant>,
-    /// Entries of later editions are new. It is when the reader followed it, or the edition of the
-    /// first notice that came if that is earlier. It never rises, so an entry is new whenever it comes.
+    /// Entries with a later release time are new. It is when the reader followed it, or the release
+    /// time of the first notice that came if that is earlier. It never rises, so an entry is new
+    /// whenever it comes.
     pub(super) new_after: Option<u64>,
 }
 
@@ -157,7 +158,7 @@ impl Feed {
     pub(super) fn hear_brief(&mut self, brief: Brief, heard_at: Option<Instant>) -> bool {
         let Some(headlines) = self.open_brief(&brief) else { return false };
         let adds_nothing = headlines.last() <= self.last();
-        if adds_nothing && self.edition() == Some(brief.edition) {
+        if adds_nothing && self.release_time() == Some(brief.edition) {
             return false;
         }
         let known =
@@ -180,7 +181,7 @@ impl Feed {
     /// The headlines of `brief`, unless it is known, outdated or forged.
     fn open_brief(&self, brief: &Brief) -> Option<Headlines> {
         let is_known = self.state == State::of([brief.mark()]);
-        let is_outdated = self.closed().is_some() || self.edition() > Some(brief.edition);
+        let is_outdated = self.closed().is_some() || self.release_time() > Some(brief.edition);
         (!is_known && !is_outdated).then(|| brief.open(&self.address))?
     }
 
@@ -189,17 +190,22 @@ impl Feed {
         (self.state, self.brief) = (State::of([brief.mark()]), Some(brief));
     }
 
-    fn add_headlines(&mut self, headlines: Headlines, edition: u64, heard_at: Option<Instant>) {
+    fn add_headlines(
+        &mut self,
+        headlines: Headlines,
+        release_time: u64,
+        heard_at: Option<Instant>,
+    ) {
         let Headlines { name, first, entries, is_whole, .. } = headlines;
         self.name = if is_whole { Some(name) } else { self.name.take().or(Some(name)) };
         for (number, entry) in (first..).zip(entries) {
-            let heard_at = heard_at.filter(|_| is_recent(&entry, edition));
+            let heard_at = heard_at.filter(|_| is_recent(&entry, release_time));
             self.add_entry(number, entry, !is_whole, heard_at);
         }
     }
 
     /// That of its latest notice.
-    pub(super) fn edition(&self) -> Option<u64> {
+    pub(super) fn release_time(&self) -> Option<u64> {
         self.latest
             .iter()
             .map(|it| it.edition)
@@ -365,7 +371,7 @@ impl Feed {
 
     /// Each item with its time, by falling number. None counts as newer than the latest notice.
     pub(super) fn timeline(&self) -> impl DoubleEndedIterator<Item = (u64, Place, &Item)> {
-        let latest = self.edition().unwrap_or(u64::MAX);
+        let latest = self.release_time().unwrap_or(u64::MAX);
         self.items.iter().rev().map(move |(place, it)| (latest.min(it.entry.edition), *place, it))
     }
 
@@ -447,6 +453,6 @@ fn is_repeat(brief: &Brief, headlines: &Headlines) -> bool {
 }
 
 /// A page also repeats older entries, which are no news even to a newcomer.
-fn is_recent(entry: &Entry, edition: u64) -> bool {
-    edition.saturating_sub(entry.edition) <= FRESH_FOR.as_secs()
+fn is_recent(entry: &Entry, release_time: u64) -> bool {
+    release_time.saturating_sub(entry.edition) <= FRESH_FOR.as_secs()
 }

@@ -159,7 +159,7 @@ impl Library {
 
     pub(super) fn stories(&self, key: Option<&FileKey>) -> Vec<Story> {
         let mut stories: Vec<_> = self.feeds.values().flat_map(|feed| feed.stories(key)).collect();
-        // Stable, so one feed's entries of one edition stay in order.
+        // Stable, so one feed's entries of one release time stay in order.
         stories.sort_by_key(|story| Reverse(story.edition));
         stories
     }

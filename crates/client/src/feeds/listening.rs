@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rand::Rng;
 use shelf_net::{
     broadcast::{LatestNotice, Standing},
-    notices::Editions,
+    notices::ReleaseTimes,
     time::{Instant, sleep},
 };
 
@@ -60,25 +60,25 @@ impl Library {
         for (feed, (latest, is_live)) in self.feeds.values_mut().zip(news) {
             for heard in latest {
                 let is_fresh = is_live
-                    && heard.edition().saturating_add(FRESH_FOR.as_secs()) >= time.as_secs();
-                let edition = heard.edition();
+                    && heard.release_time().saturating_add(FRESH_FOR.as_secs()) >= time.as_secs();
+                let release_time = heard.release_time();
                 let is_new = match heard {
                     LatestNotice::Brief(brief) => feed.hear_brief(brief, is_fresh.then_some(now)),
                     LatestNotice::Whole(notice) => feed.hear(&notice, is_fresh.then_some(now)),
                 };
-                // A clock that is behind must not pass an old edition off as a new one.
-                let age = Duration::from_secs(time.as_secs().abs_diff(edition));
+                // A clock that is behind must not pass an old notice off as a new one.
+                let age = Duration::from_secs(time.as_secs().abs_diff(release_time));
                 if is_new && is_fresh && age < listened.saturating_sub(BROADCAST_FIRST) {
-                    feed.lookups.hold.news_from.get_or_insert(edition);
+                    feed.lookups.hold.news_from.get_or_insert(release_time);
                 }
                 has_news |= is_new;
             }
-            let (id, known) = (feed.address.id(), feed.state.zip(feed.edition()));
+            let (id, known) = (feed.address.id(), feed.state.zip(feed.release_time()));
             let standing = index
                 .as_ref()
                 .map_or(Standing::Unknown, |it| it.standing(id, known, time.as_secs()));
             let is_empty = standing == Standing::Current && known.is_none();
-            feed.count_as_new_after(if is_empty { Some(0) } else { feed.edition() });
+            feed.count_as_new_after(if is_empty { Some(0) } else { feed.release_time() });
             // A guard must not choose the moment of a lookup.
             let delay = || spread.mul_f64(carrier.host().rng().random());
             has_changed |= feed.lookups.judge((standing, is_late), now, delay);
@@ -127,6 +127,6 @@ impl Library {
 
     /// Ten minutes, but less on a test network.
     pub(super) fn period(&self) -> Duration {
-        Editions::period(&self.client.carrier().directory().network())
+        ReleaseTimes::period(&self.client.carrier().directory().network())
     }
 }

@@ -18,15 +18,15 @@ pub(super) struct Hold {
     pub blind_lookups: Instant,
     pub pages: Instant,
     pub stories: Instant,
-    /// The first edition that has appeared while the client was listening.
+    /// The first release time that has come while the client was listening.
     pub news_from: Option<u64>,
 }
 
 impl Hold {
-    /// Whether what appeared in `edition` is read at once. All who are online do so, so the time of
+    /// Whether what appeared at `release_time` is read at once. All who are online do so, so the time of
     /// that read says nothing of a start.
-    pub(super) fn spares(&self, edition: u64) -> bool {
-        self.news_from.is_some_and(|first| edition >= first)
+    pub(super) fn spares(&self, release_time: u64) -> bool {
+        self.news_from.is_some_and(|first| release_time >= first)
     }
 }
 

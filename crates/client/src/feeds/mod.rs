@@ -278,7 +278,7 @@ impl Feeds {
         Self { terms, ..self.clone() }
     }
 
-    /// Adds an entry, and returns once it is saved. It appears at the feed's next edition.
+    /// Adds an entry, and returns once it is saved. It appears at the feed's next release time.
     pub async fn post(&self, secret: &FeedSecret, post: Post) -> Result<Posted, PostError> {
         self.post_all(secret, vec![post]).await
     }
@@ -293,7 +293,7 @@ impl Feeds {
     }
 
     /// The feed's newest 200 entries with their numbers, as far as they can be read, oldest first.
-    /// Those that wait for their edition are among them.
+    /// Those that wait for their release time are among them.
     pub async fn own_entries(&self, secret: &FeedSecret) -> Result<Vec<(u64, Entry)>, PostError> {
         self.poster.entries(secret).await
     }
@@ -333,7 +333,7 @@ impl Feeds {
         closing.endorsed(&self.poster.client, secret).await
     }
 
-    /// Ends a feed as `closing` saw it. Returns the last entry that stands, and the edition.
+    /// Ends a feed as `closing` saw it. Returns the last entry that stands, and the release time.
     pub async fn close_as(
         &self,
         secret: &FeedSecret,

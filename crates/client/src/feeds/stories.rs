@@ -15,7 +15,7 @@ use super::{
 /// which is why those are kept apart until a closing can tell whose they are.
 struct Listed<'a> {
     number: u64,
-    edition: u64,
+    release_time: u64,
     is_disowned: bool,
     items: Vec<&'a Item>,
 }
@@ -28,7 +28,7 @@ impl Feed {
         let entries = standing.iter().map(|at| (all[*at].number, &all[*at].items[0].entry));
         let versions = versions(&Vec::from_iter(entries));
         let story = |(place, listed): (usize, &Listed)| {
-            let Listed { number, edition, is_disowned, ref items } = *listed;
+            let Listed { number, release_time, is_disowned, ref items } = *listed;
             let item = items.iter().find(|it| it.is_ready()).unwrap_or(&items[0]);
             let mut keys = Vec::new();
             for key in items.iter().flat_map(|it| it.entry.keys.iter()) {
@@ -46,7 +46,7 @@ impl Feed {
                 key: item.key().clone(),
                 keys,
                 size: item.entry.size,
-                edition,
+                edition: release_time,
                 ready: item.is_ready(),
                 arrived: match item.copies.download() {
                     _ if item.is_ready() => item.entry.size,
@@ -72,9 +72,9 @@ impl Feed {
     /// By rising number.
     fn listed(&self) -> Vec<Listed<'_>> {
         let mut all = Vec::<Listed>::new();
-        for (edition, (number, _), item) in self.timeline().rev() {
+        for (release_time, (number, _), item) in self.timeline().rev() {
             let is_disowned = self.disowns(number, item);
-            let new = Listed { number, edition, is_disowned, items: vec![item] };
+            let new = Listed { number, release_time, is_disowned, items: vec![item] };
             let mut numbered = all.iter_mut().rev().take_while(|it| it.number == number);
             match numbered.find(|it| it.items[0].entry.is_like(&item.entry)) {
                 None => all.push(new),

@@ -14,7 +14,7 @@ use super::{
 
 /// News that is this late is no longer fresh, and takes its place by age.
 pub(super) const FRESH_FOR: Duration = Duration::from_secs(5 * 60);
-/// A story counts as news for this long after its edition.
+/// A story counts as news for this long after its release time.
 const NEWS_WINDOW: Duration = Duration::from_secs(20 * 60);
 /// A story of this age goes after all newer ones, however small it is.
 const OLD_AFTER: Duration = Duration::from_secs(2 * 24 * 3600);
@@ -79,7 +79,7 @@ pub(super) enum Age {
     /// News that has just come, in the order that it came. Feeds take turns at circuits, and if
     /// the newest always went first, some would wait for many.
     Fresh(Instant),
-    Edition(Reverse<u64>),
+    ReleaseTime(Reverse<u64>),
 }
 
 impl Urgency {
@@ -107,12 +107,12 @@ impl Urgency {
 }
 
 impl Rank {
-    /// The rank of a story of `edition`, at the time `now` since 1970.
-    pub(super) fn of(item: &Item, edition: u64, now: Duration, lane: Lane) -> Self {
-        let age = Age::of(item.heard_at, edition);
-        let is_old = edition.saturating_add(OLD_AFTER.as_secs()) < now.as_secs();
+    /// The rank of a story of `release_time`, at the time `now` since 1970.
+    pub(super) fn of(item: &Item, release_time: u64, now: Duration, lane: Lane) -> Self {
+        let age = Age::of(item.heard_at, release_time);
+        let is_old = release_time.saturating_add(OLD_AFTER.as_secs()) < now.as_secs();
         let is_news = item.heard_at.is_some()
-            || edition.saturating_add(NEWS_WINDOW.as_secs()) >= now.as_secs();
+            || release_time.saturating_add(NEWS_WINDOW.as_secs()) >= now.as_secs();
         Self {
             takes_padding: !is_news || !is_in_time(item.entry.size, lane),
             is_old: is_old && !matches!(age, Age::Fresh(_)),
@@ -125,9 +125,9 @@ impl Rank {
 }
 
 impl Age {
-    fn of(heard_at: Option<Instant>, edition: u64) -> Self {
+    fn of(heard_at: Option<Instant>, release_time: u64) -> Self {
         let fresh = heard_at.filter(|heard_at| heard_at.elapsed() < FRESH_FOR);
-        fresh.map_or(Self::Edition(Reverse(edition)), Self::Fresh)
+        fresh.map_or(Self::ReleaseTime(Reverse(release_time)), Self::Fresh)
     }
 }
 

@@ -152,7 +152,7 @@ impl Board {
         for pass in Vec::from_iter(gone.filter(|it| self.stamped_bytes[it] == 0)) {
             self.stamped_bytes.remove(&pass);
         }
-        self.due.extend(feed.holding.next_edition(now).map(|edition| (edition, id)));
+        self.due.extend(feed.holding.next_release_time(now).map(|release_time| (release_time, id)));
         for view in [View::Spread, View::Shown] {
             self.digests.remove(&(bucket_of(id), view));
         }
@@ -170,7 +170,7 @@ impl Board {
         self.due.first().map(|(time, _)| *time)
     }
 
-    /// Shows the notices whose edition has come, and returns their feeds.
+    /// Shows the notices whose release time has come, and returns their feeds.
     pub fn advance(&mut self, now: u64) -> BTreeSet<FeedId> {
         let mut changed = BTreeSet::new();
         while let Some(&(time, id)) = self.due.first()

@@ -21,13 +21,13 @@ const LOG_MAX: usize = 2048;
 /// A link that is too slow for all the news skips what is older. The index shows what it has missed.
 const NEWS_KEPT_FOR: Duration = Duration::from_secs(120);
 
-/// A feed's latest edition, and its id.
+/// A feed's latest release time, and its id.
 type Place = (u64, FeedId);
 
 /// All items are encoded.
 #[derive(Default)]
 pub struct Bulletin {
-    editions: BTreeMap<FeedId, u64>,
+    release_times: BTreeMap<FeedId, u64>,
     latest: BTreeMap<Place, Vec<Bytes>>,
     news: Log<(Instant, Place)>,
     rows: Arc<[Row]>,
@@ -67,13 +67,13 @@ impl Bulletin {
                 brief.unwrap_or_else(|| LatestNotice::Whole(Box::new((*notice).clone()))),
             ))
         }));
-        let old = self.editions.remove(&feed).and_then(|it| self.latest.remove(&(it, feed)));
-        let Some(edition) = notices.iter().map(|it| it.edition).max() else { return };
+        let old = self.release_times.remove(&feed).and_then(|it| self.latest.remove(&(it, feed)));
+        let Some(release_time) = notices.iter().map(|it| it.edition).max() else { return };
         if old.as_ref() != Some(&latest) {
-            self.news.push((Instant::now(), (edition, feed)));
+            self.news.push((Instant::now(), (release_time, feed)));
         }
-        self.editions.insert(feed, edition);
-        self.latest.insert((edition, feed), latest);
+        self.release_times.insert(feed, release_time);
+        self.latest.insert((release_time, feed), latest);
     }
 
     /// `changes` are the rows that only the last index had, or only this one.

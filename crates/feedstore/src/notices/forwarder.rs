@@ -16,7 +16,7 @@ use shelf_format::feed::FeedId;
 use shelf_net::{
     errand::{Answer, Refusal},
     host::{Pool, Task},
-    notices::Editions,
+    notices::ReleaseTimes,
     proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Step, Tally, VoterRole},
     roster::{House, Member},
     rpc::{Call, Router},
@@ -126,7 +126,7 @@ impl Forwarder {
         let shares = |feed: &FeedId| notices.as_ref().map_or(0, |it| it.shares(feed));
         check(&self.node, &proposal, shares(&proposal.feed()))?;
         let (feed, nonce, moment) = (proposal.feed(), proposal.nonce, proposal.moment);
-        let editions = Editions::of(&self.node.directory.network(), feed);
+        let release_times = ReleaseTimes::of(&self.node.directory.network(), feed);
         let mut held = self.held.lock();
         held.retain(|_, it| it.until > Instant::now());
         if held.contains_key(&nonce) {
@@ -134,8 +134,9 @@ impl Forwarder {
         }
         // One that is late would be passed on as it arrived.
         let wait = Duration::from_secs(moment).checked_sub(self.node.host.unix_time());
-        let wait = wait.filter(|it| *it <= 2 * (editions.moment_gap() + LEAD_MAX));
-        let wait = wait.filter(|_| editions.next_moment(moment) == moment).ok_or(Refusal::Busy)?;
+        let wait = wait.filter(|it| *it <= 2 * (release_times.moment_gap() + LEAD_MAX));
+        let wait =
+            wait.filter(|_| release_times.next_moment(moment) == moment).ok_or(Refusal::Busy)?;
         if held.len() >= HELD_MAX {
             let feeds = held.values().map(|it| it.feed);
             let loser = makes_way(feeds, feed, |it| shares(it) > 0).ok_or(Refusal::Busy)?;

@@ -23,9 +23,9 @@ pub(super) struct Held {
     pub is_pin: bool,
     /// Among the latest of all the notices.
     pub is_latest: bool,
-    /// Among the latest of those whose edition has come.
+    /// Among the latest of those whose release time has come.
     pub is_shown: bool,
-    /// Whether it is either, or will be shown at the next edition.
+    /// Whether it is either, or will be shown at the next release time.
     pub is_spread: bool,
 }
 
@@ -100,8 +100,8 @@ impl Holding {
         heir.is_pin || notice.closed.is_some() && heir.is_latest
     }
 
-    /// The first edition that a notice waits for.
-    pub fn next_edition(&self, now: u64) -> Option<u64> {
+    /// The first release time that a notice waits for.
+    pub fn next_release_time(&self, now: u64) -> Option<u64> {
         self.notices(|_| true).map(|it| it.edition).filter(|it| *it > now).min()
     }
 
@@ -115,7 +115,7 @@ impl Holding {
             }
         }
         // A busy feed must appear even to a holder whose clock is slow.
-        let times = [now, self.next_edition(now).unwrap_or(now), u64::MAX];
+        let times = [now, self.next_release_time(now).unwrap_or(now), u64::MAX];
         let [shown, next, all] = times.map(|time| {
             let latest = latest_notices(self.notices(|it| it.notice().edition <= time));
             Vec::from_iter(self.0.iter().map(|it| latest.contains(&it.notice())))
@@ -205,7 +205,7 @@ mod tests {
     }
 
     #[test]
-    fn a_notice_is_shown_until_the_edition_of_the_next_and_a_slow_clock_only_delays_them() {
+    fn a_notice_is_shown_until_the_release_time_of_the_next_and_a_slow_clock_only_delays_them() {
         let secret = FeedSecret::new([1; 32], "News").unwrap();
         let stamp = Pass::from_seed([2; 32]).stamp(&StripeName([3; 32]));
         let (mut holder, mut parents) = (Holding::default(), Vec::new());

@@ -8,7 +8,7 @@ use std::{
 
 use shelf_format::feed::Notice;
 use shelf_net::{
-    notices::{Editions, holders, subject},
+    notices::{ReleaseTimes, holders, subject},
     roster::{Member, Operator, PassState},
     token::was_permit_key,
 };
@@ -144,15 +144,15 @@ impl Notices {
         if !notice.is_signed() || !stamp.covers(&subject(notice)) {
             return Finding::False;
         }
-        let (roster, editions) =
-            (directory.current(), Editions::of(&directory.network(), notice.feed()));
+        let (roster, release_times) =
+            (directory.current(), ReleaseTimes::of(&directory.network(), notice.feed()));
         let is_stamped =
             matches!(roster.pass(&stamp.pass), PassState::Current | PassState::Retired)
                 || was_permit_key(&roster, &stamp.pass);
         // Stewards before 0.6 forgot old permit keys, and a closing of their time has no pass's stamp.
         let may_be_old = |it: &Notice| it.is_first_version() || it.closed.is_some();
         let budget = usize::from(may_be_old(notice)) * HEARSAY_MAX / holders(&roster).len().max(1);
-        let is_taken = notice.edition <= editions.horizon(self.now())
+        let is_taken = notice.edition <= release_times.horizon(self.now())
             && (is_stamped
                 || is_free_closing(notice, shares)
                 || self.words.lock().believe(stamped.digest(), from.operator, budget));

@@ -25,7 +25,7 @@ use super::{
     showing::{Glance, Parts, PullShown, Vouch},
 };
 
-/// It bounds how long a notice takes from its edition to the clients.
+/// It bounds how long a notice takes from its release time to the clients.
 const GLANCE_INTERVAL: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds a holder whose pages never end. What has arrived by then is kept.

@@ -220,12 +220,12 @@ impl Notices {
         self.changed.notify_one();
     }
 
-    /// Shows each notice at its edition.
+    /// Shows each notice at its release time.
     async fn show(self: Arc<Self>) {
         loop {
             let changed = self.board.lock().advance(self.now());
             if !changed.is_empty() {
-                // That only frees room, and a disk that hangs must not hold up editions.
+                // That only frees room, and a disk that hangs must not hold up the notices that are due.
                 let this = self.clone();
                 self.node.host.spawn(Pool::Work, async move { drop(this.save(&changed).await) });
             }

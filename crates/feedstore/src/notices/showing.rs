@@ -1,4 +1,4 @@
-//! A holder's answers to guards. They get only notices whose edition has come, as any client could.
+//! A holder's answers to guards. They get only notices whose release time has come, as any client could.
 
 use std::{collections::BTreeMap, future::ready, sync::Arc};
 

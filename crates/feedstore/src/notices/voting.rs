@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shelf_format::feed::{FeedId, Notice};
 use shelf_net::{
     errand::Refusal,
-    notices::{Editions, SKEW_MAX, feed_subject},
+    notices::{ReleaseTimes, SKEW_MAX, feed_subject},
     permit::is_publisher,
     proposals::{Outcome, Proposal, Step, Vote, VoterRole, place_kept_for},
     roster::PassState,
@@ -91,44 +91,50 @@ impl Notices {
         let (feed, moment, shares) =
             (proposal.feed(), proposal.moment, self.shares(&proposal.feed()));
         check(&self.node, &proposal, shares)?;
-        let editions = Editions::of(&self.node.directory.network(), feed);
+        let release_times = ReleaseTimes::of(&self.node.directory.network(), feed);
         let outcome = match &proposal.step {
             Step::Look => Outcome::Agreed,
             _ if let Some(refusal) = self.refuse_room(&proposal, shares) => refusal,
             Step::Claim(place) => {
-                let until = self.now() + place_kept_for(editions).as_secs();
+                let until = self.now() + place_kept_for(release_times).as_secs();
                 self.lines.lock().join(feed, *place, moment, self.now(), until);
                 sleep(GATHER).await;
                 let has_turn = self.lines.lock().take_turn(&feed, &place.poster, self.now());
                 if has_turn { Outcome::Agreed } else { Outcome::Refused }
             }
             Step::Announce { notice, poster } => {
-                let outcome = self.accept(&proposal, notice, editions).await;
+                let outcome = self.accept(&proposal, notice, release_times).await;
                 if outcome.consents() {
                     self.lines.lock().leave(&feed, poster, moment);
                 }
                 outcome
             }
             Step::Close(closing) => {
-                if may_follow(self.board.lock().holding(&feed), closing, editions.next(moment)) {
+                if may_follow(self.board.lock().holding(&feed), closing, release_times.next(moment))
+                {
                     self.rations.lock().enter(closing, moment);
                 }
                 sleep(GATHER).await;
-                self.accept(&proposal, closing, editions).await
+                self.accept(&proposal, closing, release_times).await
             }
         };
         Ok(self.sign(VoterRole::Seat, &proposal, outcome))
     }
 
     /// Takes a notice if it may follow what this seat has, and gives a receipt for it.
-    async fn accept(&self, proposal: &Proposal, notice: &Notice, editions: Editions) -> Outcome {
+    async fn accept(
+        &self,
+        proposal: &Proposal,
+        notice: &Notice,
+        release_times: ReleaseTimes,
+    ) -> Outcome {
         {
             let (mut board, moment) = (self.board.lock(), proposal.moment);
             let holding = board.holding(&notice.feed());
             // It may have come from another seat first.
             let is_held = holding.latest().any(|it| it.includes(notice));
             let is_alone = holding.latest().all(|it| notice.includes(it));
-            let is_taken = (is_held || may_follow(holding, notice, editions.next(moment)))
+            let is_taken = (is_held || may_follow(holding, notice, release_times.next(moment)))
                 && self.rations.lock().take(notice, moment, self.now());
             if !is_taken && !is_held || !is_alone && notice.closed.is_none() {
                 return Outcome::Refused;
@@ -208,11 +214,11 @@ impl Notices {
 
 /// A post must name every latest notice, and so must a closing that names any.
 /// A further closing must not contradict all the earlier ones.
-fn may_follow(holding: &Holding, notice: &Notice, edition: u64) -> bool {
+fn may_follow(holding: &Holding, notice: &Notice, release_time: u64) -> bool {
     let follows = match notice.closed {
         None => holding.latest().all(|it| notice.includes(it)),
         Some(_) if holding.is_closed() => holding.latest().any(|it| notice.includes(it)),
         Some(_) => !holding.latest().any(|it| notice.has_missed(it)),
     };
-    follows && notice.edition == edition
+    follows && notice.edition == release_time
 }

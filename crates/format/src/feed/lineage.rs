@@ -106,12 +106,12 @@ impl Notice {
 
     /// A notice comes after all that it includes. Of equal closings, the first to appear stays.
     fn order(&self) -> impl Ord + use<> {
-        let (draw, edition) = match self.form {
+        let (draw, release_time) = match self.form {
             _ if self.closed.is_some() => ([0; 8], !self.edition),
             Form::First { draw } => (draw, self.edition),
             Form::Second { .. } => ([0; 8], self.edition),
         };
-        (self.rank(), draw, edition, self.salt, self.digest())
+        (self.rank(), draw, release_time, self.salt, self.digest())
     }
 
     pub(super) fn lineage(&self) -> Option<&Lineage> {

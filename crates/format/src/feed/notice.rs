@@ -27,7 +27,7 @@ const SHARE_BYTES: usize = 320;
 const HEADLINE_BYTES_MAX: usize = 1408;
 /// Headlines are padded to a multiple of this, to blur a title's length.
 const HEADLINE_STEP_BYTES: usize = 32;
-/// A notice repeats the titles of this many seconds before its edition.
+/// A notice repeats the titles of this many seconds before its release time.
 const HEADLINE_SECONDS: u64 = 12 * 3600;
 const NOTICE_LABEL: &str = "lanternshelf 1 feed notice";
 const PROPOSAL_LABEL: &str = "lanternshelf 4 feed proposal";
@@ -43,7 +43,7 @@ pub struct Author {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     pub key: PublicKey,
-    /// Above that of every notice that its poster had read, and at least its edition.
+    /// Above that of every notice that its poster had read, and at least its release time.
     pub round: u64,
     /// When servers may show it, in seconds since 1970.
     pub edition: u64,
@@ -99,29 +99,30 @@ impl FeedSecret {
     pub fn notice(
         &self,
         parents: &[Notice],
-        edition: u64,
+        release_time: u64,
         pointer: &Pointer,
         page: Option<&Page>,
     ) -> Notice {
-        let round = parents.iter().map(|it| it.round.saturating_add(1)).fold(edition, u64::max);
+        let round =
+            parents.iter().map(|it| it.round.saturating_add(1)).fold(release_time, u64::max);
         let (text, lineage) = (encode(&pointer.fitted()), Lineage::after(parents));
         let form = |headlines| Form::Second { lineage: lineage.clone(), headlines };
-        let bare = self.sealed(round, edition, None, [0; 16], &text, form(Bytes::new()));
+        let bare = self.sealed(round, release_time, None, [0; 16], &text, form(Bytes::new()));
         // Their length takes another byte.
         let room = NOTICE_BYTES_MAX.saturating_sub(bare.encoded_bytes() + 1 + TAG_BYTES);
         let room = room.min(HEADLINE_BYTES_MAX);
-        let titles = page.and_then(|it| Headlines::text(it, pointer, edition, room));
+        let titles = page.and_then(|it| Headlines::text(it, pointer, release_time, room));
         let salt = self.salt(&(round, &*text, titles.as_deref()));
-        let bare = self.sealed(round, edition, None, salt, &text, form(Bytes::new()));
+        let bare = self.sealed(round, release_time, None, salt, &text, form(Bytes::new()));
         let headlines = titles.map(|it| seal(&self.address(), &bare.body(), &it));
         self.signed(Notice { form: form(headlines.unwrap_or_default()), ..bare })
     }
 
     /// Signs a closing after entry `number`. Any machine makes one content of one `pointer`.
-    pub fn closing(&self, edition: u64, number: u64, pointer: &Pointer) -> Notice {
+    pub fn closing(&self, release_time: u64, number: u64, pointer: &Pointer) -> Notice {
         let text = encode(&pointer.fitted());
-        let notice = self.sealed(0, edition, None, self.salt(&&*text), &text, Form::closing());
-        self.closing_like(edition, number, &notice)
+        let notice = self.sealed(0, release_time, None, self.salt(&&*text), &text, Form::closing());
+        self.closing_like(release_time, number, &notice)
     }
 
     /// Makes `closing` one that seats refuse if the feed has a post that is not among `seen`.
@@ -131,9 +132,9 @@ impl FeedSecret {
     }
 
     /// Signs a closing with the very content of `other`.
-    pub fn closing_like(&self, edition: u64, number: u64, other: &Notice) -> Notice {
+    pub fn closing_like(&self, release_time: u64, number: u64, other: &Notice) -> Notice {
         let (closed, form) = (Some(number), Form::closing());
-        self.signed(Notice { round: 0, edition, closed, form, ..other.clone() })
+        self.signed(Notice { round: 0, edition: release_time, closed, form, ..other.clone() })
     }
 
     /// Two texts never share a salt, and so never a cipher key.
@@ -145,14 +146,23 @@ impl FeedSecret {
     pub(super) fn sealed(
         &self,
         round: u64,
-        edition: u64,
+        release_time: u64,
         closed: Option<u64>,
         salt: [u8; 16],
         pointer: &[u8],
         form: Form,
     ) -> Notice {
         let (sealed, signature) = (seal(&self.address(), &salt, pointer), Signature([[0; 32]; 2]));
-        Notice { key: self.key.public(), round, edition, closed, salt, sealed, form, signature }
+        Notice {
+            key: self.key.public(),
+            round,
+            edition: release_time,
+            closed,
+            salt,
+            sealed,
+            form,
+            signature,
+        }
     }
 
     pub(super) fn signed(&self, notice: Notice) -> Notice {
@@ -319,11 +329,11 @@ impl Headlines {
     fn text(
         page: &Page,
         pointer: &Pointer,
-        edition: u64,
+        release_time: u64,
         room: usize,
     ) -> Option<Zeroizing<Vec<u8>>> {
         let is_old =
-            |it: &Entry| (1..edition.saturating_sub(HEADLINE_SECONDS)).contains(&it.edition);
+            |it: &Entry| (1..release_time.saturating_sub(HEADLINE_SECONDS)).contains(&it.edition);
         let old = page.entries.iter().rposition(is_old).map_or(0, |at| at + 1);
         let short = |it: &Entry| Entry { keys: it.keys[0].clone().into(), ..it.clone() };
         (old.min(page.entries.len() - 1)..page.entries.len()).find_map(|from| {

@@ -20,7 +20,7 @@ pub const PAGE_BYTES_MAX: usize = 160 * 1024;
 
 /// A page repeats older entries only up to this size, since a slow lane must upload it.
 const REPEAT_BYTES_MAX: usize = 8 * 1024;
-/// Keeps arithmetic on numbers and editions far from overflow.
+/// Keeps arithmetic on numbers and release times far from overflow.
 const NUMBER_MAX: u64 = 1 << 48;
 /// The most links to other branches in a page or a pointer.
 const MERGED_MAX: usize = 20;
@@ -230,8 +230,8 @@ impl Entry {
         }
     }
 
-    /// Whether both are one entry, given one number. A post that was tried twice may appear in two
-    /// editions, and with other further copies.
+    /// Whether both are one entry, given one number. A post that was tried twice may appear at two
+    /// release times, and with other further copies.
     pub fn is_like(&self, other: &Self) -> bool {
         (&self.title, &self.keys[0], self.size, self.replaces)
             == (&other.title, &other.keys[0], other.size, other.replaces)
@@ -303,8 +303,8 @@ impl Entry {
         *hash.first_chunk().expect("a hash has 32 bytes")
     }
 
-    pub(super) fn date(&mut self, edition: u64) {
-        self.edition = if self.edition == 0 { edition } else { self.edition };
+    pub(super) fn date(&mut self, release_time: u64) {
+        self.edition = if self.edition == 0 { release_time } else { self.edition };
     }
 }
 

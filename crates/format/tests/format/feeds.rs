@@ -14,7 +14,7 @@ use shelf_format::{
     layout::OpenError,
 };
 
-const EDITION: u64 = 1_800_000_000;
+const RELEASE_TIME: u64 = 1_800_000_000;
 
 fn secret(seed: u8) -> FeedSecret {
     FeedSecret::new([seed; 32], "The Lantern").unwrap()
@@ -30,7 +30,7 @@ pub fn entry(title: &str, copies: usize) -> Entry {
 }
 
 fn link(number: u64, copies: usize) -> Link {
-    Link { number, edition: EDITION + number, keys: keys(copies) }
+    Link { number, edition: RELEASE_TIME + number, keys: keys(copies) }
 }
 
 /// Posts `entries` one at a time. Returns every page, as a reader decodes it, and the pointer.
@@ -53,15 +53,15 @@ fn the_pinned_vectors_still_hold() {
     let pointer = Pointer::default().advanced(link(1, 1));
     let correction = Entry { replaces: Some(1), ..entry("Noon, not midnight", 1) };
     let page = Page::after(secret.name(), &pointer, None, &[correction]);
-    let first = secret.notice(&[], EDITION, &pointer, None);
-    let notice = secret.notice(&[first], EDITION, &pointer.advanced(link(2, 1)), Some(&page));
+    let first = secret.notice(&[], RELEASE_TIME, &pointer, None);
+    let notice = secret.notice(&[first], RELEASE_TIME, &pointer.advanced(link(2, 1)), Some(&page));
     line("secret", &secret.expose_text());
     line("address", &secret.address().expose_text());
     line("fingerprint", &secret.address().fingerprint());
     line("author", &HEXLOWER.encode(&postcard::to_stdvec(&secret.author(b"text")).unwrap()));
     line("notice", &HEXLOWER.encode(&postcard::to_stdvec(&notice).unwrap()));
     line("notice.digest", &HEXLOWER.encode(&notice.digest()));
-    let closing = secret.closing(EDITION, 1, &pointer);
+    let closing = secret.closing(RELEASE_TIME, 1, &pointer);
     line("closing", &HEXLOWER.encode(&postcard::to_stdvec(&closing).unwrap()));
     line("page", &HEXLOWER.encode(&page.encode()));
     assert!(found == include_str!("../feed-vectors.txt"), "the vectors are now:\n{found}");
@@ -105,7 +105,7 @@ fn headlines_pass_for_whole_only_if_no_branch_is_merged_and_follow_only_their_ow
     let (pages, mut pointer) = post_all(["East", &long, &long].map(|it| entry(it, 1)));
     let headlines = |pointer: &Pointer| {
         secret(1)
-            .notice(&[], EDITION, pointer, pages.last())
+            .notice(&[], RELEASE_TIME, pointer, pages.last())
             .headlines(&secret(1).address())
             .unwrap()
     };
@@ -137,7 +137,7 @@ fn a_secret_keeps_its_name_and_refuses_a_bad_one() {
 fn a_notice_opens_only_whole_and_only_for_its_address() {
     let (address, pointer) = (secret(1).address(), Pointer::default().advanced(link(7, 1)));
     let page = Page::after("name", &pointer, None, &[entry("Title", 1)]);
-    let notice = secret(1).notice(&chain(&[], 1), EDITION, &pointer, Some(&page));
+    let notice = secret(1).notice(&chain(&[], 1), RELEASE_TIME, &pointer, Some(&page));
     assert!(
         notice.headlines(&address).is_some() && notice.headlines(&secret(2).address()).is_none()
     );
@@ -158,7 +158,8 @@ fn a_notice_opens_only_whole_and_only_for_its_address() {
 
 /// `count` notices, of which the first follows `parents` and each other the one before it.
 fn chain(parents: &[Notice], count: usize) -> Vec<Notice> {
-    let next = |parents: &[Notice]| secret(1).notice(parents, EDITION, &Pointer::default(), None);
+    let next =
+        |parents: &[Notice]| secret(1).notice(parents, RELEASE_TIME, &Pointer::default(), None);
     std::iter::successors(Some(next(parents)), |it| Some(next(std::slice::from_ref(it))))
         .take(count)
         .collect()
@@ -183,7 +184,7 @@ fn a_notice_names_at_least_sixteen_ancestors_and_hides_all_the_others() {
 #[test]
 fn a_post_that_knew_nothing_of_a_long_feed_hides_nothing_and_is_not_hidden() {
     let (line, afresh) =
-        (chain(&[], 100), secret(1).notice(&[], EDITION + 200, &Pointer::default(), None));
+        (chain(&[], 100), secret(1).notice(&[], RELEASE_TIME + 200, &Pointer::default(), None));
     assert_eq!(latest_notices(line.iter().chain([&afresh])), [&afresh, &line[99]]);
 }
 
@@ -200,16 +201,16 @@ fn notices_of_version_1_form_one_line_which_a_later_notice_continues() {
 fn a_closing_includes_only_laxer_ones_of_its_content_unless_it_withdraws_all() {
     let (secret, open) = (secret(1), chain(&[], 1).remove(0));
     let [own, other] = [7, 8].map(|number| Pointer::default().advanced(link(number, 1)));
-    let [first, stricter] = [7, 3].map(|number| secret.closing(EDITION, number, &own));
+    let [first, stricter] = [7, 3].map(|number| secret.closing(RELEASE_TIME, number, &own));
     let (repeat, rival) =
-        (secret.closing(EDITION + 1, 7, &own), secret.closing(EDITION, 2, &other));
+        (secret.closing(RELEASE_TIME + 1, 7, &own), secret.closing(RELEASE_TIME, 2, &other));
     assert_eq!(latest_notices([&open, &repeat, &first]), [&first]);
     assert_eq!(latest_notices([&first, &stricter, &rival]), [&rival, &stricter]);
-    let withdrawal = secret.closing(EDITION, 0, &other);
+    let withdrawal = secret.closing(RELEASE_TIME, 0, &other);
     assert_eq!(latest_notices([&first, &rival, &withdrawal]), [&withdrawal]);
     assert_eq!(withdrawal.open(&secret.address()), Ok(Pointer::default()));
-    let flood =
-        (1..20).map(|it| secret.closing(EDITION, 1, &Pointer::default().advanced(link(it, 1))));
+    let flood = (1..20)
+        .map(|it| secret.closing(RELEASE_TIME, 1, &Pointer::default().advanced(link(it, 1))));
     assert_eq!(latest_notices(&Vec::from_iter(flood)).len(), CLOSINGS_MAX);
 }
 
@@ -217,12 +218,17 @@ fn a_closing_includes_only_laxer_ones_of_its_content_unless_it_withdraws_all() {
 fn headlines_are_the_last_twelve_hours_titles_as_far_as_they_fit() {
     let (address, title) = (secret(1).address(), "x".repeat(70));
     let (pages, pointer) = post_all(vec![entry(&title, 1); 20]);
-    let notice = |edition, page| secret(1).notice(&chain(&[], 24)[23..], edition, &pointer, page);
+    let notice =
+        |release_time, page| secret(1).notice(&chain(&[], 24)[23..], release_time, &pointer, page);
     let bytes = |notice: Notice| postcard::to_stdvec(&notice).unwrap().len();
-    let first = |edition| notice(edition, pages.last()).headlines(&address).unwrap().first;
-    assert_eq!([0, 12 * 3600 + 18, 99 * 3600].map(|it| first(EDITION + it)), [15, 18, 20]);
+    let first =
+        |release_time| notice(release_time, pages.last()).headlines(&address).unwrap().first;
+    assert_eq!([0, 12 * 3600 + 18, 99 * 3600].map(|it| first(RELEASE_TIME + it)), [15, 18, 20]);
     // The sizes that docs/reference/feeds.md gives.
-    assert_eq!([bytes(notice(EDITION, None)), bytes(notice(EDITION, pages.first()))], [392, 633]);
+    assert_eq!(
+        [bytes(notice(RELEASE_TIME, None)), bytes(notice(RELEASE_TIME, pages.first()))],
+        [392, 633]
+    );
 }
 
 #[test]
@@ -299,7 +305,7 @@ proptest! {
         for picks in picks {
             let places = Vec::from_iter(picks.iter().map(|back| all.len().saturating_sub(back + 1)));
             let parents = Vec::from_iter(places.iter().map(|at| all[*at].clone()));
-            let notice = secret(1).notice(&parents, EDITION + all.len() as u64, &Pointer::default(), None);
+            let notice = secret(1).notice(&parents, RELEASE_TIME + all.len() as u64, &Pointer::default(), None);
             let own = places.iter().flat_map(|at| ancestors[*at].iter().chain([at])).copied().collect();
             ancestors.push(own);
             for (at, other) in all.iter().enumerate() {
@@ -327,7 +333,7 @@ proptest! {
         prop_assert_eq!(found.len(), entries.len());
         for (number, entry) in found {
             prop_assert!(entry.is_same(&entries[number as usize - 1]));
-            prop_assert_eq!(entry.edition, EDITION + number);
+            prop_assert_eq!(entry.edition, RELEASE_TIME + number);
         }
 
         let mirrored = std::iter::successors(page(pointer.latest_mirrored()), |it| page(it.mirrored.as_ref()));

@@ -8,11 +8,19 @@ use crate::feeds::entry;
 /// An entry's number and title, and the number and title that it corrects. No title is no mark.
 type Row = (u64, &'static str, Option<(u64, &'static str)>);
 
-/// `rows` are in the order of their editions.
+/// `rows` are in the order of their release times.
 fn feed(rows: &[Row]) -> Vec<(u64, Entry)> {
-    let make = |(edition, &(number, title, old)): (u64, &Row)| {
+    let make = |(release_time, &(number, title, old)): (u64, &Row)| {
         let replaced_mark = old.filter(|it| !it.1.is_empty()).map(|it| entry(it.1, 1).mark());
-        (number, Entry { edition, replaces: old.map(|it| it.0), replaced_mark, ..entry(title, 1) })
+        (
+            number,
+            Entry {
+                edition: release_time,
+                replaces: old.map(|it| it.0),
+                replaced_mark,
+                ..entry(title, 1)
+            },
+        )
     };
     (1..).zip(rows).map(make).collect()
 }
@@ -96,9 +104,9 @@ fn tangled_feed() -> impl Strategy<Value = Vec<(u64, Entry)>> {
     let row = (0..2u64, "[a-c]", 1..9u64, 0..4, 0..99usize);
     prop::collection::vec(row, 1..12).prop_map(|rows| {
         let (mut all, mut number) = (Vec::<(u64, Entry)>::new(), 1);
-        for (step, title, edition, kind, pick) in rows {
+        for (step, title, release_time, kind, pick) in rows {
             number += step;
-            let mut new = Entry { edition, ..entry(&title, 1) };
+            let mut new = Entry { edition: release_time, ..entry(&title, 1) };
             let lower = all.partition_point(|it| it.0 < number);
             if let Some(at) = pick.checked_rem(lower).filter(|_| kind > 0) {
                 new.replaces = Some(all[at].0);

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::support::{Home, Net, Run, contents, eventually, program};
 
 const SERVERS: usize = 12;
-/// It sets the time between editions.
+/// It sets the time between release times.
 pub const FLAGS: &str = "--servers 12 --grace 4s";
 const PASSPHRASE: &str = "correct horse, café\n";
 

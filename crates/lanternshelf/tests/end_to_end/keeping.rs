@@ -231,7 +231,7 @@ fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
         (["empty", "old"].map(|it| reporter.at(it)), reporter.publish(net.file(3000)));
     let [empty_address, old_address] = [&empty, &old].map(|feed| create(feed, "Lantern"));
     post(&reporter, &old, "Before the follow", &key).ok();
-    // Once its edition has come, it is older than the follow.
+    // Once its release time has come, it is older than the follow.
     reporter.run("follow").input(&old_address).ok();
     ready_stories(&reporter, 1);
     keep(&reader, "--size 0");
@@ -243,7 +243,7 @@ fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
     reader.run("client stop").ok();
 
     post(&reporter, &empty, "While away", &key).ok();
-    // The reporter sees the edition come, so that the reader's first lookup finds the entry.
+    // The reporter sees the release time come, so that the reader's first lookup finds the entry.
     reporter.run("follow").input(&empty_address).ok();
     ready_stories(&reporter, 2);
     reader.start("").ok();

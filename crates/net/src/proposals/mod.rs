@@ -21,7 +21,7 @@ use shelf_format::{
 pub use self::tally::{Outcome, Tally, Vote};
 use crate::{
     identity::ServerId,
-    notices::{Editions, holders, subject},
+    notices::{ReleaseTimes, holders, subject},
     roster::{Member, Roster},
     seats::{Group, best},
     token::witness::Voucher,
@@ -34,7 +34,7 @@ pub const SEATS: usize = 15;
 pub const SAMPLE: usize = 36;
 /// The most time that a poster may allow for its proposal to reach the courier, beyond its upload.
 pub const LEAD_MAX: Duration = Duration::from_secs(60);
-/// What a feed signs to be told of notices that await their edition.
+/// What a feed signs to be told of notices that await their release time.
 pub const PEEK: &[u8] = b"peek";
 
 /// A quorum has at least so many operators.
@@ -52,7 +52,7 @@ pub enum PostErrand {
     /// If the poster's circuit to the `courier` that holds it has ended, another asks that one.
     Collect { courier: ServerId, nonce: [u8; 16] },
     /// Signs [`PEEK`]. Answer: the courier's latest notices as a `Vec<Notice>`, even before
-    /// their editions.
+    /// their release times.
     Peek(Author),
 }
 
@@ -109,8 +109,8 @@ pub fn seats(roster: &Roster, feed: FeedId) -> Voters {
 }
 
 /// How long a claim keeps its place in line. It is how long a poster that dies holds up the others.
-pub fn place_kept_for(editions: Editions) -> Duration {
-    TURN_MIN.max(3 * editions.moment_gap())
+pub fn place_kept_for(release_times: ReleaseTimes) -> Duration {
+    TURN_MIN.max(3 * release_times.moment_gap())
 }
 
 impl Voters {

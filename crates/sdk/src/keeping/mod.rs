@@ -43,7 +43,7 @@ pub const KEPT_STORY_BYTES: u64 = feeds::MEMORY_BYTES;
 /// Kept stories are also in memory while the client runs.
 pub const KEPT_STORY_BYTES_MAX: u64 = 1 << 30;
 
-/// The files are written on a timer, changed or not. Their times would otherwise match an edition.
+/// The files are written on a timer, changed or not. Their times would otherwise match a release time.
 /// What has come since is not [called kept](Service::is_kept).
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A large file of follows is written less often, to spare a flash disk.

@@ -60,7 +60,7 @@ impl State for Journal {
 pub(super) struct Pen {
     pub journal: Saved<Journal>,
     /// Changes when the journal is numbered afresh.
-    pub edition: u64,
+    pub numbering: u64,
     pub stances: [Stance; 2],
     written_afresh: usize,
     /// When the journal last could not be written.
@@ -92,12 +92,12 @@ impl Desk {
         journal: Saved<Journal>,
     ) -> Arc<Self> {
         let (stances, written_afresh, offered) = Default::default();
-        let edition = u64::from_le_bytes(host.random());
+        let numbering = u64::from_le_bytes(host.random());
         let desk = Arc::new(Self {
             books: Mutex::new(read(&journal, &directory)),
             pen: tokio::sync::Mutex::new(Pen {
                 journal,
-                edition,
+                numbering,
                 stances,
                 written_afresh,
                 failed_at: None,
@@ -295,7 +295,7 @@ impl Desk {
                 self.book(shelf, |book| book.entries()).into_iter().map(move |it| (shelf, it))
             };
             let entries = Vec::from_iter(Shelf::ALL.into_iter().flat_map(of));
-            (pen.written_afresh, pen.edition) = (entries.len(), pen.edition.wrapping_add(1));
+            (pen.written_afresh, pen.numbering) = (entries.len(), pen.numbering.wrapping_add(1));
             // If it fails, the old file stays, and the next record brings another try.
             let _ = pen.journal.rewrite(&self.host, |journal| journal.entries = entries).await;
         }

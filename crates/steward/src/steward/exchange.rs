@@ -31,6 +31,7 @@ const SEALS_MAX: usize = 16;
 /// A place in another steward's journal.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cursor {
+    /// The journal's numbering, in which `entries` counts.
     edition: u64,
     entries: usize,
 }
@@ -149,12 +150,12 @@ impl Desk {
     /// Waits a little until a majority have saved all of our journal, and says whether they have.
     pub(super) async fn is_recorded(&self) -> bool {
         let pen = self.pen.lock().await;
-        let (edition, entries) = (pen.edition, pen.journal.state().entries.len());
+        let (numbering, entries) = (pen.numbering, pen.journal.state().entries.len());
         drop(pen);
         let (majority, mut fellows) =
             (self.directory.network().majority(), self.fellows.subscribe());
         let has_all =
-            |it: &&Fellow| it.has_saved.edition == edition && it.has_saved.entries >= entries;
+            |it: &&Fellow| it.has_saved.edition == numbering && it.has_saved.entries >= entries;
         let recorded = fellows.wait_for(|all| all.values().filter(has_all).count() + 1 >= majority);
         timeout(ORDER_PATIENCE, recorded).await.is_ok()
     }
@@ -177,13 +178,13 @@ impl Desk {
         let pen = self.pen.lock().await;
         let all = &pen.journal.state().entries;
         let start =
-            if ask.cursor.edition == pen.edition { ask.cursor.entries.min(all.len()) } else { 0 };
+            if ask.cursor.edition == pen.numbering { ask.cursor.entries.min(all.len()) } else { 0 };
         let end = all.len().min(start + PAGE_ENTRIES);
         let votes = all[start..end].iter().filter(|it| !matches!(it.1, Entry::Snapshot(_)));
         Some(Page {
             amendments: self.directory.network().amendments(),
             entries: votes.cloned().collect(),
-            next: Cursor { edition: pen.edition, entries: end },
+            next: Cursor { edition: pen.numbering, entries: end },
             is_last: end == all.len(),
             stances: pen.stances.clone(),
         })

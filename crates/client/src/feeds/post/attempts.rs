@@ -105,15 +105,17 @@ impl<'a> Attempts<'a> {
             self.announced_from = Some(number.min(self.announced_from.unwrap_or(number)));
             // An entry that is there already may have reached too few servers, so it is announced too.
             let draft = self.draft.as_ref().filter(|_| own.is_none());
-            let next = |edition| match draft {
-                Some((_, link, _)) => base.pointer.advanced(Link { edition, ..link.clone() }),
+            let next = |release_time| match draft {
+                Some((_, link, _)) => {
+                    base.pointer.advanced(Link { edition: release_time, ..link.clone() })
+                }
                 None => base.pointer.clone(),
             };
             let page = draft.map(|(page, ..)| page).or(self.history.newest.as_ref());
-            if let Some(edition) = proposer.announce(self.placed(), &base, page, next).await? {
-                return Ok(own.unwrap_or(Posted { number, edition }));
+            if let Some(release_time) = proposer.announce(self.placed(), &base, page, next).await? {
+                return Ok(own.unwrap_or(Posted { number, edition: release_time }));
             }
-            self.own_work.editions.clone_from(proposer.sent_editions());
+            self.own_work.release_times.clone_from(proposer.sent_release_times());
         }
         Err(PostError::Contended)
     }

@@ -101,7 +101,9 @@ impl Closing {
         delivery.needs_pass = self.seen.is_empty();
         let outcome = self.announce(client, secret, &mut delivery).await;
         outcome.map_err(|error| match error {
-            PostError::NoQuorum if !delivery.sent_editions.is_empty() => PostError::Unconfirmed,
+            PostError::NoQuorum if !delivery.sent_release_times.is_empty() => {
+                PostError::Unconfirmed
+            }
             // It needs one only if a thief has made the feed's notice shorter than the one seen.
             PostError::Publish(PublishError::PassRefused) if !self.seen.is_empty() => {
                 PostError::Changed
@@ -116,13 +118,17 @@ impl Closing {
         secret: &FeedSecret,
         delivery: &mut Delivery<'_>,
     ) -> Result<Posted, PostError> {
-        let (editions, contents) = (delivery.editions, self.contents(secret).0);
+        let (release_times, contents) = (delivery.release_times, self.contents(secret).0);
         // A repeat keeps the content of the closing before it, so that the two cannot disagree.
         let own = |moment| {
-            let closing = match (editions.next(moment), self.earlier()) {
-                (edition, _) if self.number == 0 => secret.closing(edition, 0, &Pointer::default()),
-                (edition, Some(earlier)) => secret.closing_like(edition, self.number, earlier),
-                (edition, None) => secret.closing(edition, self.number, &contents[0]),
+            let closing = match (release_times.next(moment), self.earlier()) {
+                (release_time, _) if self.number == 0 => {
+                    secret.closing(release_time, 0, &Pointer::default())
+                }
+                (release_time, Some(earlier)) => {
+                    secret.closing_like(release_time, self.number, earlier)
+                }
+                (release_time, None) => secret.closing(release_time, self.number, &contents[0]),
             };
             let is_bound = self.is_of_all && self.earlier().is_none();
             if is_bound { secret.only_after(&self.seen, closing) } else { closing }

@@ -16,7 +16,7 @@ use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
     lane::Direction,
-    notices::{Editions, FeedErrand},
+    notices::{FeedErrand, ReleaseTimes},
     proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Step, Tally},
     time::{Instant, sleep, sleep_until, timeout},
     token::witness::Voucher,
@@ -49,13 +49,13 @@ pub(super) struct Delivery<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
     flow: Flow,
-    pub(super) editions: Editions,
+    pub(super) release_times: ReleaseTimes,
     /// The vouchers that go with each step, by share.
     pub(super) vouchers: BTreeMap<u8, Voucher>,
     /// If false, steps are stamped with a key that is no pass's.
     pub(super) needs_pass: bool,
-    /// The editions of the notices that have left this client, and so may yet appear.
-    pub(super) sent_editions: BTreeSet<u64>,
+    /// The release times of the notices that have left this client, and so may yet appear.
+    pub(super) sent_release_times: BTreeSet<u64>,
     /// A courier's time since 1970, and when it came.
     clock: Option<(Duration, Instant)>,
     /// The courier of the last try, if that failed.
@@ -80,10 +80,10 @@ impl<'a> Delivery<'a> {
             client,
             secret,
             flow: client.carrier().flow(),
-            editions: Editions::of(&network, secret.address().id()),
+            release_times: ReleaseTimes::of(&network, secret.address().id()),
             vouchers: BTreeMap::new(),
             needs_pass: true,
-            sent_editions: BTreeSet::new(),
+            sent_release_times: BTreeSet::new(),
             clock: None,
             failed: None,
         }
@@ -124,7 +124,7 @@ impl<'a> Delivery<'a> {
             let mut proposal = Proposal::new(self.secret, &pass, make(moment), moment, nonce);
             let needed = self.vouchers.range(..proposal.step.shares());
             proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
-            self.sent_editions.extend(proposal.step.notice().map(|it| it.edition));
+            self.sent_release_times.extend(proposal.step.notice().map(|it| it.edition));
             let miss = match self.try_once(courier, &proposal, due).await {
                 Ok(verdict) => {
                     self.failed = None;
@@ -171,8 +171,9 @@ impl<'a> Delivery<'a> {
                     self.clock = time.map(|time| (time, Instant::now()));
                 }
                 if let Some((time, heard_at)) = self.clock {
-                    let moment =
-                        self.editions.next_moment((time + heard_at.elapsed() + lead).as_secs() + 1);
+                    let moment = self
+                        .release_times
+                        .next_moment((time + heard_at.elapsed() + lead).as_secs() + 1);
                     return Some((
                         courier,
                         moment,

@@ -28,7 +28,7 @@ pub(super) struct History {
     pub(super) gap: Option<u64>,
     /// The last number of such a page that gave no answer, and may well come at another try.
     pub(super) in_doubt: Option<u64>,
-    /// The edition of each notice that joins no branches, with the first key of its newest page.
+    /// The release time of each notice that joins no branches, with the first key of its newest page.
     pub(super) lone_pages: Vec<(u64, FileKey)>,
     /// The pages that were read.
     pages: Vec<(Link, Page)>,
@@ -107,8 +107,8 @@ impl History {
         self.lone_pages = Vec::from_iter(notices.iter().filter_map(|it| lone_page(it, address)));
     }
 
-    /// The editions in which the entry at `place` appeared. Each try that got it in has its own.
-    pub(super) fn editions_of(&self, place: usize) -> impl Iterator<Item = u64> {
+    /// The release times at which the entry at `place` appeared. Each try that got it in has its own.
+    pub(super) fn release_times_of(&self, place: usize) -> impl Iterator<Item = u64> {
         let (number, entry) = &self.entries[place];
         let in_pages = self.pages.iter().flat_map(|(_, page)| page.numbered());
         let alike = in_pages.filter(move |(at, other)| at == number && other.is_like(entry));

@@ -12,8 +12,8 @@ pub(super) struct OwnWork {
     numbers: Vec<u64>,
     /// The first key of each of those pages.
     pages: Vec<FileKey>,
-    /// The editions that it has sent a notice for.
-    pub(super) editions: BTreeSet<u64>,
+    /// The release times that it has sent a notice for.
+    pub(super) release_times: BTreeSet<u64>,
 }
 
 impl OwnWork {
@@ -26,13 +26,13 @@ impl OwnWork {
     /// Whether the entry at `place` is this command's, and the feed shows no other that may have
     /// printed its number.
     pub(super) fn is_sole_poster(&self, history: &History, place: usize) -> bool {
-        let is_own = |edition: u64| self.editions.contains(&edition);
+        let is_own = |release_time: u64| self.release_times.contains(&release_time);
         let has_own_number = self.numbers.contains(&history.entries[place].0);
-        let was_posted_by_another = !history.editions_of(place).all(is_own);
+        let was_posted_by_another = !history.release_times_of(place).all(is_own);
         let was_repeated_by_another = history
             .lone_pages
             .iter()
-            .any(|(edition, page)| self.pages.contains(page) && !is_own(*edition));
+            .any(|(release_time, page)| self.pages.contains(page) && !is_own(*release_time));
         has_own_number && !was_posted_by_another && !was_repeated_by_another
     }
 }

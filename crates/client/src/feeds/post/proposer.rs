@@ -80,12 +80,12 @@ impl<'a> Proposer<'a> {
 
     /// Whether a notice has left this client, so that it may yet appear.
     pub(super) fn may_have_announced(&self) -> bool {
-        !self.sent_editions().is_empty()
+        !self.sent_release_times().is_empty()
     }
 
-    /// The editions of those notices.
-    pub(super) fn sent_editions(&self) -> &BTreeSet<u64> {
-        &self.delivery.sent_editions
+    /// The release times of those notices.
+    pub(super) fn sent_release_times(&self) -> &BTreeSet<u64> {
+        &self.delivery.sent_release_times
     }
 
     /// Waits for its turn, and reads the feed.
@@ -113,18 +113,20 @@ impl<'a> Proposer<'a> {
 
     /// Keeps the turn while `is_wanted`. If that fails, the announcement will show it.
     pub(super) async fn keep_turn(&mut self, is_wanted: impl Fn() -> bool) -> Infallible {
-        let (place, editions) = (Place { since: 0, poster: self.poster }, self.delivery.editions);
+        let (place, release_times) =
+            (Place { since: 0, poster: self.poster }, self.delivery.release_times);
         loop {
             // That leaves time for a claim to miss a moment.
-            sleep((place_kept_for(editions) / 2).saturating_sub(editions.moment_gap())).await;
+            sleep((place_kept_for(release_times) / 2).saturating_sub(release_times.moment_gap()))
+                .await;
             if is_wanted() {
                 let _ = self.delivery.put(|_| Step::Claim(place)).await;
             }
         }
     }
 
-    /// Announces the pointer that `next` gives for an edition, whose newest page is `page`. Returns
-    /// that edition if it is confirmed.
+    /// Announces the pointer that `next` gives for a release time, whose newest page is `page`. Returns
+    /// that release time if it is confirmed.
     pub(super) async fn announce(
         &mut self,
         placed: Option<&Placed<'_>>,
@@ -132,16 +134,17 @@ impl<'a> Proposer<'a> {
         page: Option<&Page>,
         next: impl Fn(u64) -> Pointer,
     ) -> Result<Option<u64>, PostError> {
-        let (secret, poster, editions) = (self.secret, self.poster, self.delivery.editions);
+        let (secret, poster, release_times) =
+            (self.secret, self.poster, self.delivery.release_times);
         let announce = |moment| {
-            let edition = editions.next(moment);
-            let notice = secret.notice(&base.parents, edition, &next(edition), page);
+            let release_time = release_times.next(moment);
+            let notice = secret.notice(&base.parents, release_time, &next(release_time), page);
             Step::Announce { notice, poster }
         };
         self.pay(placed, base.shares().max(1)..announce(u32::MAX.into()).shares()).await?;
         let answer = self.delivery.put(announce).await?;
         match answer.outcome {
-            Outcome::Agreed => Ok(Some(editions.next(answer.moment))),
+            Outcome::Agreed => Ok(Some(release_times.next(answer.moment))),
             // Seats that ask for more have not heard of the notice before this one yet.
             Outcome::Refused | Outcome::Unpaid | Outcome::Unsaved => Ok(None),
             Outcome::Full => Err(PostError::Full),

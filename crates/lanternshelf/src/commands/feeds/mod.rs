@@ -50,9 +50,10 @@ fn ask(home: &Home, request: FeedRequest) -> Result<FeedReply> {
     }
 }
 
-/// An edition for people, in UTC.
-fn date(edition: u64) -> String {
+/// A release time for people, in UTC.
+fn date(release_time: u64) -> String {
     // The end of the year 9999, which is the last that can be written.
-    let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(edition.min(253_402_300_799));
+    let time =
+        std::time::UNIX_EPOCH + std::time::Duration::from_secs(release_time.min(253_402_300_799));
     humantime::format_rfc3339_seconds(time).to_string()
 }

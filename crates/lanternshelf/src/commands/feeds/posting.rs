@@ -121,8 +121,11 @@ pub fn run(command: Command) -> Result<()> {
             }
             let post =
                 FeedRequest::Post { feed, title, key, replaces, copies, despite_gaps, stand_out };
-            let (number, edition) = posted(ask(&home, post)?)?;
-            eprintln!("Saved. Its edition, from which followers see it, is {}.", date(edition));
+            let (number, release_time) = posted(ask(&home, post)?)?;
+            eprintln!(
+                "Saved. Its edition, from which followers see it, is {}.",
+                date(release_time)
+            );
             Ok(writeln!(io::stdout(), "{number}")?)
         }
         Command::Close { home, feed, after, yes } => {
@@ -143,8 +146,8 @@ fn close(home: &Home, secret: &FeedSecret, trusted: Option<u64>, yes: bool) -> R
         ensure!(terminal.confirm(&question)?, "the feed was not closed");
     }
     let close = FeedRequest::Close { feed: secret.expose_text(), closing };
-    let (last, edition) = posted(ask(home, close)?)?;
-    eprintln!("Closed after entry {last}. Followers will see that at {}.", date(edition));
+    let (last, release_time) = posted(ask(home, close)?)?;
+    eprintln!("Closed after entry {last}. Followers will see that at {}.", date(release_time));
     Ok(())
 }
 
@@ -231,6 +234,6 @@ fn write_address(secret: &FeedSecret) -> Result<()> {
 }
 
 fn posted(reply: FeedReply) -> Result<(u64, u64)> {
-    let FeedReply::Posted { number, edition } = reply else { bail!(UNEXPECTED) };
-    Ok((number, edition))
+    let FeedReply::Posted { number, edition: release_time } = reply else { bail!(UNEXPECTED) };
+    Ok((number, release_time))
 }

@@ -29,7 +29,7 @@ use crate::{
 
 /// A reporter then gives up, and switches the machine off.
 const PATIENCE: Duration = Duration::from_secs(45);
-/// FEED5's minute, after an edition and a start.
+/// FEED5's minute, after a release time and a start.
 const FOLLOWING: Duration = Duration::from_secs(120);
 /// Holders compare their notices at least this often.
 const COMPARING: Duration = Duration::from_secs(180);
@@ -165,9 +165,9 @@ impl Play<'_> {
         let posted = timeout(patience(must), feeds.post_standing_out(secret, post, true)).await;
         self.stage.say(format!("post of {title:?}: {posted:?}"));
         match posted {
-            Ok(Ok(Posted { number, edition, .. })) => {
-                let replicas =
-                    self.replicas_of(|it| it.edition >= edition && !known.contains(&it.digest()));
+            Ok(Ok(Posted { number, edition: release_time, .. })) => {
+                let replicas = self
+                    .replicas_of(|it| it.edition >= release_time && !known.contains(&it.digest()));
                 let number = if self.has_bug(Bug::RepeatsNumbers) { 1 } else { number };
                 ledger.borrow_mut().confirm(&title, number, replicas);
                 self.stage.count(|it| it.posts += 1);
@@ -231,11 +231,11 @@ impl Play<'_> {
         let past = cluster.servers[0].machine.host().unix_time().as_secs() - 100;
         let key = self.newsroom.story.get().expect("it is published first");
         let notice = |number| {
-            let (edition, keys) = (past + rng.random_range(0..50), key.clone().into());
-            let pointer = Pointer::default().advanced(Link { number, edition, keys });
+            let (release_time, keys) = (past + rng.random_range(0..50), key.clone().into());
+            let pointer = Pointer::default().advanced(Link { number, edition: release_time, keys });
             match number {
-                ..=12 => secret.notice(&[], edition, &pointer, None),
-                _ => secret.closing(edition, number, &pointer),
+                ..=12 => secret.notice(&[], release_time, &pointer, None),
+                _ => secret.closing(release_time, number, &pointer),
             }
         };
         let count = one_of(&mut self.rng(), &[12, 24]);

@@ -10,7 +10,7 @@ use shelf_format::{
 use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
-    notices::{Editions, FeedErrand, subject},
+    notices::{FeedErrand, ReleaseTimes, subject},
     proposals::{Outcome, Place, PostErrand, Proposal, Step, Tally},
     roster::{Directory, House},
     rpc::Peers,
@@ -32,13 +32,13 @@ pub struct ByHand<'a> {
     pub cluster: &'a Cluster,
     pub feed: &'a FeedSecret,
     pub pass: &'a Pass,
-    pub editions: Editions,
+    pub release_times: ReleaseTimes,
     pub courier: Arc<Courier>,
     /// The id of that courier, and the roster by which votes are counted.
     via: (ServerId, Directory),
 }
 
-pub fn claim(_edition: u64) -> Step {
+pub fn claim(_release_time: u64) -> Step {
     Step::Claim(Place { since: 0, poster: [0; 16] })
 }
 
@@ -65,7 +65,9 @@ pub async fn give_pins(cluster: &Cluster, holder: &SimServer, notices: &[Notice]
 
 /// Notices that know nothing of each other, lowest first.
 pub fn branches(feed: &FeedSecret, count: u64) -> Vec<Notice> {
-    (1..=count).map(|edition| feed.notice(&[], edition, &Pointer::default(), None)).collect()
+    (1..=count)
+        .map(|release_time| feed.notice(&[], release_time, &Pointer::default(), None))
+        .collect()
 }
 
 async fn tell_as(how: Arrival, from: &SimServer, to: &SimServer, pass: &Pass, notice: &Notice) {
@@ -113,12 +115,12 @@ impl<'a> ByHand<'a> {
         courier: Arc<Courier>,
         via: &SimServer,
     ) -> Self {
-        let editions = Editions::of(&cluster.network.network, feed.address().id());
+        let release_times = ReleaseTimes::of(&cluster.network.network, feed.address().id());
         Self {
             cluster,
             feed,
             pass: &cluster.pass,
-            editions,
+            release_times,
             courier,
             via: (via.id(), via.directory()),
         }
@@ -129,12 +131,12 @@ impl<'a> ByHand<'a> {
     }
 
     pub fn next_moment(&self) -> u64 {
-        self.editions.next_moment(self.now().as_secs() + 2)
+        self.release_times.next_moment(self.now().as_secs() + 2)
     }
 
-    /// Puts the step that `make` gives for the coming edition.
+    /// Puts the step that `make` gives for the coming release time.
     pub async fn put(&self, make: impl Fn(u64) -> Step) -> Result<Outcome, Refusal> {
-        Ok(self.vote(make(self.editions.next(self.next_moment()))).await?.0)
+        Ok(self.vote(make(self.release_times.next(self.next_moment()))).await?.0)
     }
 
     /// What a post would have to merge.
@@ -146,7 +148,7 @@ impl<'a> ByHand<'a> {
     pub async fn try_overwrite(&self, pointer: &Pointer) -> Result<Notice, Refusal> {
         let parents = self.look().await?;
         let notice =
-            self.feed.notice(&parents, self.editions.next(self.next_moment()), pointer, None);
+            self.feed.notice(&parents, self.release_times.next(self.next_moment()), pointer, None);
         let (outcome, _) = self.vote(announce(notice.clone())).await?;
         if outcome == Outcome::Agreed { Ok(notice) } else { Err(Refusal::Busy) }
     }

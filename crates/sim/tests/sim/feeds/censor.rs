@@ -158,7 +158,7 @@ async fn survives(world: World, servers: usize, copies: usize, goes_for_page: bo
         (User::reporter(&cluster, Lane::Desk).await, world.random_bytes(100_000));
     let key = reporter.client.publish_bytes("story", content.clone()).await.unwrap();
     reporter.feeds.post(&feed, Post { copies, ..post("Story", &key) }).await.unwrap();
-    reporter.wait_for_edition(reporter.post(&feed, "Later", &key).await).await;
+    reporter.wait_for_release(reporter.post(&feed, "Later", &key).await).await;
     reporter.follow(&feed);
     wait_for("the keys", 60 * SECOND, || reporter.titles().len() == 2).await;
 

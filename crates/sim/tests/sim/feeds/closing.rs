@@ -52,7 +52,7 @@ fn the_owner_can_close_a_feed_whatever_a_thief_has_done() {
         let mut parents = hand.look().await.unwrap();
         let pointer = parents[0].open(&feed.address()).unwrap();
         parents.push(feed.notice(&[], u64::MAX - 1, &pointer, None));
-        let last = |edition| announce(feed.notice(&parents, edition, &pointer, None));
+        let last = |release_time| announce(feed.notice(&parents, release_time, &pointer, None));
         assert_eq!(hand.put(last).await, Ok(Outcome::Agreed));
         assert_eq!(thief.feeds.close(&feed, None).await.unwrap().number, 2);
         assert_eq!(owner.feeds.close(&feed, Some(1)).await.unwrap().number, 1);
@@ -87,9 +87,10 @@ fn a_thief_cannot_make_another_page_stand_by_closing_again_even_through_a_holder
                 .post_all(&feed, vec![post("True", &key), post("Also", &key)])
                 .await
                 .unwrap();
-            let edition = owner.feeds.close(&feed, None).await.unwrap().edition;
+            let release_time = owner.feeds.close(&feed, None).await.unwrap().edition;
             for number in [2, 1] {
-                let closing = |edition| Step::Close(feed.closing(edition, number, &pointer));
+                let closing =
+                    |release_time| Step::Close(feed.closing(release_time, number, &pointer));
                 assert_eq!(ByHand::new(&cluster, &feed).put(closing).await, Ok(Outcome::Refused));
             }
             assert_eq!(owner.feeds.close(&feed, Some(1)).await.unwrap().number, 1);
@@ -98,7 +99,7 @@ fn a_thief_cannot_make_another_page_stand_by_closing_again_even_through_a_holder
 
             for rival in 0..rivals {
                 pointer.newest.as_mut().unwrap().edition = rival;
-                let closing = feed.closing(edition - 20, 1, &pointer);
+                let closing = feed.closing(release_time - 20, 1, &pointer);
                 tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &closing).await;
             }
             let seen = seen_by_newcomer(&cluster, &feed).await;
@@ -131,8 +132,8 @@ fn closings_that_differ_disown_only_what_they_disagree_on_however_often_they_are
         let keys = owner.client.publish_bytes("", page.encode().into()).await.unwrap().into();
         let there = common.advanced(Link { number: 22, edition: 1, keys });
         owner.post(&feed, "Here", &key).await;
-        let edition = owner.feeds.close(&feed, None).await.unwrap().edition;
-        let rival = feed.closing(edition, 22, &there);
+        let release_time = owner.feeds.close(&feed, None).await.unwrap().edition;
+        let rival = feed.closing(release_time, 22, &there);
         tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &rival).await;
 
         for _ in 0..=CLOSINGS_MAX {
@@ -237,11 +238,14 @@ fn of_a_flood_of_closings_only_the_strictest_reaches_the_holders() {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         sleep(5 * SECOND).await;
         let hand = ByHand::new(&cluster, &feed);
-        let closing = |edition, number| feed.closing(edition, number, &Pointer::default());
+        let closing =
+            |release_time, number| feed.closing(release_time, number, &Pointer::default());
         let pushed = world.record(|it| {
             it.calls::<Tell>().any(|it| it.0.iter().any(|it| it.notice.closed != Some(1)))
         });
-        let close = async |number| hand.put(|edition| Step::Close(closing(edition, number))).await;
+        let close = async |number| {
+            hand.put(|release_time| Step::Close(closing(release_time, number))).await
+        };
         assert_eq!(join_all((1..20).rev().map(close)).await[18], Ok(Outcome::Agreed));
         assert!(pushed.take().is_empty());
     });
@@ -293,8 +297,8 @@ fn a_closing_that_read_an_empty_feed_fails_once_it_has_a_post() {
         let refused = owner.feeds.close_as(&feed, &closing).await;
         assert!(matches!(refused, Err(PostError::Changed)), "{refused:?}");
         // The seats refuse it too.
-        let late = |edition| {
-            Step::Close(feed.only_after(&[], feed.closing(edition, 0, &Pointer::default())))
+        let late = |release_time| {
+            Step::Close(feed.only_after(&[], feed.closing(release_time, 0, &Pointer::default())))
         };
         assert_eq!(ByHand::new(&cluster, &feed).put(late).await, Ok(Outcome::Refused));
         assert_eq!(owner.feeds.close(&feed, None).await.unwrap().number, 1);

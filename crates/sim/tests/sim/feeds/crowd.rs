@@ -83,7 +83,7 @@ impl Crowd {
     }
 }
 
-/// The seconds from each story's edition until it was ready at each follower, less its size over
+/// The seconds from each story's release time until it was ready at each follower, less its size over
 /// half the lane's rate, sorted. A tenth of the servers fail halfway, half of them silently.
 async fn delays(world: World, gap: Duration) -> Vec<f64> {
     let crowd = Crowd::gather(&world, 200, 40).await;

@@ -10,7 +10,7 @@ use shelf_format::feed::{FeedSecret, Notice, Pointer};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
-    notices::{Editions, FeedErrand},
+    notices::{FeedErrand, ReleaseTimes},
     proposals::{Outcome, PostErrand, Proposal, Vote, VoterRole, seats},
     roster::House,
     rpc::Call,
@@ -184,8 +184,8 @@ fn entries_outlive_a_power_cut_of_the_whole_fleet_and_three_losses_of_a_tenth() 
         let (cluster, feed) = (start(&world, 60), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
-        reporter.wait_for_edition(reporter.post(&feed, "Shown", &key).await).await;
-        // Its edition is long past when the servers return.
+        reporter.wait_for_release(reporter.post(&feed, "Shown", &key).await).await;
+        // Its release time is long past when the servers return.
         reporter.post(&feed, "Waiting", &key).await;
         cluster.servers.iter().for_each(SimServer::lose_power);
         for server in &cluster.servers {
@@ -212,7 +212,7 @@ fn taking_every_seat_hides_nothing_and_only_delays_the_next_post() {
         let (cluster, feed) = (start(&world, 75), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
-        reporter.wait_for_edition(reporter.post(&feed, "First", &key).await).await;
+        reporter.wait_for_release(reporter.post(&feed, "First", &key).await).await;
         sleep(3 * SECOND).await;
         let roster = reporter.client.carrier().directory().current();
         for seat in &seats(&roster, feed.address().id()).0 {
@@ -224,19 +224,19 @@ fn taking_every_seat_hides_nothing_and_only_delays_the_next_post() {
 }
 
 #[test]
-fn a_confirmed_post_survives_the_wiping_of_all_its_seats_before_its_edition() {
+fn a_confirmed_post_survives_the_wiping_of_all_its_seats_before_its_release_time() {
     World::run(3, async |world| {
         let plan =
             ClusterSpec { servers: 150, slots: 300, grace: 120 * SECOND, ..ClusterSpec::default() };
         let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
-        // Begun just after an edition, it is confirmed a minute before the next.
-        let editions = Editions::of(&cluster.network.network, feed.address().id());
+        // Begun just after a release time, it is confirmed a minute before the next.
+        let release_times = ReleaseTimes::of(&cluster.network.network, feed.address().id());
         reporter
-            .wait_for_edition(Posted {
+            .wait_for_release(Posted {
                 number: 0,
-                edition: editions.next(reporter.now().as_secs()),
+                edition: release_times.next(reporter.now().as_secs()),
             })
             .await;
         let first = reporter.post(&feed, "First", &key).await;
@@ -254,7 +254,7 @@ fn a_confirmed_post_survives_the_wiping_of_all_its_seats_before_its_edition() {
         let other = User::reporter(&cluster, Lane::Desk).await;
         let second = other.post(&feed, "Second", &key).await;
         assert_eq!((first.number, second.number), (1, 2));
-        other.wait_for_edition(second).await;
+        other.wait_for_release(second).await;
         assert_newcomer_reads(&cluster, &feed, 2).await;
     });
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::{SECOND, User, new_feed, post, record_errands, start, wait_for};
 
 #[test]
-fn a_story_appears_at_its_edition_and_opening_it_causes_no_errand() {
+fn a_story_appears_at_its_release_time_and_opening_it_causes_no_errand() {
     World::run(1, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let (reporter, reader) =
@@ -48,7 +48,7 @@ fn a_story_in_two_feeds_is_fetched_for_each() {
         let key = reporter.publish(&world, 20_000).await;
         let feeds = ["First", "Second"].map(|name| new_feed(&world, name));
         for feed in &feeds {
-            reporter.wait_for_edition(reporter.post(feed, "Story", &key).await).await;
+            reporter.wait_for_release(reporter.post(feed, "Story", &key).await).await;
         }
         drop(reporter);
         let (reader, errands) = (User::reader(&cluster).await, record_errands(&cluster));
@@ -74,7 +74,7 @@ fn the_newest_stories_come_first_and_memory_keeps_only_those() {
             posts.push(post("Story", &reporter.publish(&world, size).await));
         }
         let last = posts.pop().unwrap();
-        reporter.wait_for_edition(reporter.feeds.post_all(&feed, posts).await.unwrap()).await;
+        reporter.wait_for_release(reporter.feeds.post_all(&feed, posts).await.unwrap()).await;
 
         let usual = Settings::for_lane(Lane::Reader);
         let settings = Settings { story_bytes_max: 200_000, memory_bytes: 300_000, ..usual };
@@ -97,7 +97,7 @@ fn fetching_ahead_gives_way_to_what_the_reader_asks_for() {
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
         let (long, asked) =
             (reporter.publish(&world, 3_000_000).await, reporter.publish(&world, 320_000).await);
-        reporter.wait_for_edition(reporter.post(&feed, "Long", &long).await).await;
+        reporter.wait_for_release(reporter.post(&feed, "Long", &long).await).await;
         let reader = User::reader(&cluster).await;
         let mut waits = [std::time::Duration::ZERO; 2];
         for wait in &mut waits {
@@ -124,7 +124,7 @@ fn a_newcomer_reads_one_page_for_the_latest_twenty_and_then_gets_the_rest() {
             let posts = (0..PAGE_ENTRIES_MAX).map(|at| post(&format!("Story {page}.{at}"), &key));
             reporter.feeds.post_all(&feed, posts.collect()).await.unwrap();
         }
-        reporter.wait_for_edition(reporter.post(&feed, "Latest", &key).await).await;
+        reporter.wait_for_release(reporter.post(&feed, "Latest", &key).await).await;
         sleep(2 * SECOND).await;
 
         let reader = User::reader(&cluster).await;
@@ -192,7 +192,7 @@ fn a_story_falls_back_on_a_copy_but_a_fetch_never_swaps_keys() {
         let content = world.random_bytes(20_000);
         let key = reporter.client.publish_bytes("story", content.clone()).await.unwrap();
         let mirrored = shelf_client::feeds::Post { copies: 3, ..post("Mirrored", &key) };
-        reporter.wait_for_edition(reporter.feeds.post(&feed, mirrored).await.unwrap()).await;
+        reporter.wait_for_release(reporter.feeds.post(&feed, mirrored).await.unwrap()).await;
         reporter.follow(&feed);
         wait_for("the keys", 30 * SECOND, || reporter.titles().len() == 1).await;
 
@@ -264,7 +264,7 @@ fn a_pocket_client_posts_and_gets_a_story_that_takes_several_circuits() {
         reader.follow(&feed);
         let key = cluster.publish(&world.random_bytes(500_000)).await.unwrap();
         let reporter = User::reporter(&cluster, Lane::Pocket).await;
-        reader.wait_for_edition(reporter.post(&feed, "Slowly", &key).await).await;
+        reader.wait_for_release(reporter.post(&feed, "Slowly", &key).await).await;
         // At half the lane's rate it takes 244 s.
         let took = wait_for("the story", 480 * SECOND, || reader.ready().len() == 1).await;
         println!("{took:?}");
@@ -284,7 +284,7 @@ fn a_reader_whose_fetches_fill_the_lane_still_lists_new_entries() {
             let fetches = join_all([(); 3].map(|()| reader.client.fetch_bytes(&long)));
             let listed = async {
                 sleep(30 * SECOND).await;
-                reporter.wait_for_edition(reporter.post(&feed, "First", &long).await).await;
+                reporter.wait_for_release(reporter.post(&feed, "First", &long).await).await;
                 let limit = if lane == Lane::Reader { 40 } else { 120 } * SECOND;
                 wait_for("the title", limit, || reader.titles() == ["First"]).await
             };

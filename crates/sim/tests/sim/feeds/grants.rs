@@ -1,7 +1,7 @@
 //! A guard grants visits at random, and looks for the effect on publishes and posts (R23).
 //!
 //! Each reporter starts a client, publishes and posts. The guard sees the first release after the
-//! key and the first edition after the post, which are as far apart as on a real network.
+//! key and the first release time after the post, which are as far apart as on a real network.
 
 use std::sync::{
     Arc,
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::{User, linking::auc_of, new_feed, start};
 use crate::in_parallel;
 
-/// The milliseconds between a real network's releases, and between its editions.
+/// The milliseconds between a real network's releases, and between its release times.
 const PERIODS: [u64; 2] = [150_000, 300_000];
 /// Each trial is scored for this many places of its start between two of those.
 const PHASES: u64 = 300;

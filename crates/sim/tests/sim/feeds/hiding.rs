@@ -81,7 +81,7 @@ fn three_lying_couriers_in_a_row_hide_an_entry_only_briefly() {
 /// Posts "Old" and lets it age. Returns its notice, and a story's key.
 async fn post_old(cluster: &Cluster, reporter: &User, feed: &FeedSecret) -> (Notice, FileKey) {
     let key = reporter.publish(&cluster.world, 1000).await;
-    reporter.wait_for_edition(reporter.post(feed, "Old", &key).await).await;
+    reporter.wait_for_release(reporter.post(feed, "Old", &key).await).await;
     sleep(SECOND).await;
     let lookup = Errand::Feed(FeedErrand::Lookup(feed.address().id()));
     let answer = reporter.client.carrier().flow().call(lookup, Default::default()).await;
@@ -146,7 +146,7 @@ fn its_guards_and_four_couriers_in_a_row_hide_no_news_from_a_reader_who_is_onlin
         let posted = reporter.post(&feed, "New", &key).await;
         recruit(&cluster, 4, &[&old]);
         assert_eq!(reporter.titles(), ["Old"]);
-        reporter.wait_for_edition(posted).await;
+        reporter.wait_for_release(posted).await;
         wait_for("the next index", 65 * SECOND, || reporter.feeds.feeds()[0].checking).await;
         wait_for("the new entry", 200 * SECOND, || reporter.titles() == ["New", "Old"]).await;
     });
@@ -219,7 +219,7 @@ fn a_feed_whose_news_waits_for_a_narrow_link_soon_stops_showing_as_up_to_date() 
                 sleep(45 * SECOND).await;
                 let posted =
                     reporter.post(&feed, "New", &reporter.publish(&world, 100).await).await;
-                reporter.wait_for_edition(posted).await;
+                reporter.wait_for_release(posted).await;
                 let has_it = || reader.titles().len() == count;
                 let is_told =
                     || reader.feeds.feeds().iter().any(|it| it.checking || it.unconfirmed);
@@ -317,7 +317,7 @@ fn known_bug_b890_titles_come_in_time_on_pocket_while_servers_keep_failing() {
                 sleep(60 * SECOND).await;
                 for count in 2..5 {
                     let posted = reporter.post(&feed, &count.to_string(), &key).await;
-                    reporter.wait_for_edition(posted).await;
+                    reporter.wait_for_release(posted).await;
                     let (limit, mut has_doubted) = (60 * SECOND + Lane::Pocket.turn().end, false);
                     let has_title = || {
                         has_doubted |= reader.feeds.feeds()[0].unconfirmed;

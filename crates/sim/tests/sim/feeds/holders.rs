@@ -34,7 +34,7 @@ async fn post_all(
 ) -> (Notice, Pointer) {
     let key = owner.publish(&cluster.world, 1000).await;
     let posts = titles.iter().map(|title| post(title, &key)).collect();
-    owner.wait_for_edition(owner.feeds.post_all(feed, posts).await.unwrap()).await;
+    owner.wait_for_release(owner.feeds.post_all(feed, posts).await.unwrap()).await;
     sleep(SECOND).await;
     let notice = shown(cluster, feed).await.remove(0);
     (notice.clone(), notice.open(&feed.address()).unwrap())
@@ -118,7 +118,7 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
             let key = owner.publish(&world, 1000).await;
 
             courier.machine.isolate();
-            let close = |edition| Step::Close(feed.closing(edition, 1, &pointer));
+            let close = |release_time| Step::Close(feed.closing(release_time, 1, &pointer));
             assert!(by_hand(&cluster, &feed).put(close).await.is_err());
             assert_eq!(owner.post(&feed, "Farewell", &key).await.number, 2);
             if closes_again {
@@ -174,7 +174,8 @@ fn a_stricter_closing_that_was_held_up_does_not_overrule_a_later_one() {
 
         // The courier takes the mistyped closing, and is frozen until the right one is confirmed.
         let hand = by_hand(&cluster, &feed);
-        let mistyped = hand.put(|edition| Step::Close(feed.closing(edition, 1, &pointer)));
+        let mistyped =
+            hand.put(|release_time| Step::Close(feed.closing(release_time, 1, &pointer)));
         let _ = tokio::time::timeout(SECOND / 10, mistyped).await;
         courier.machine.pause();
         assert_eq!(owner.feeds.close(&feed, None).await.unwrap().number, 2);
@@ -254,7 +255,7 @@ fn a_wiped_holder_that_can_compare_with_nobody_does_not_say_at_once_that_a_feed_
     World::run(5, async |world| {
         let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
         sleep(5 * SECOND).await;
-        let close = |edition| Step::Close(feed.closing(edition, 0, &Pointer::default()));
+        let close = |release_time| Step::Close(feed.closing(release_time, 0, &Pointer::default()));
         assert_eq!(by_hand(&cluster, &feed).put(close).await, Ok(Outcome::Agreed));
         let all = holders(&cluster);
         let (wiped, others) = all.split_at(3);

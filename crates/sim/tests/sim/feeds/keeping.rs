@@ -20,7 +20,7 @@ async fn post_sizes(cluster: &Cluster, reporter: &User, feed: &FeedSecret, sizes
     for size in sizes {
         posts.push(post("Story", &reporter.publish(&cluster.world, *size).await));
     }
-    reporter.wait_for_edition(reporter.feeds.post_all(feed, posts).await.unwrap()).await;
+    reporter.wait_for_release(reporter.feeds.post_all(feed, posts).await.unwrap()).await;
 }
 
 fn stories(reader: &User) -> BTreeMap<StoryName, Vec<u8>> {
@@ -192,7 +192,7 @@ fn known_bug_b1244_a_kept_feeds_story_comes_within_a_minute_of_a_start() {
         for posted in
             futures::future::join_all(feeds.iter().map(|it| reporter.post(it, "News", &key))).await
         {
-            reporter.wait_for_edition(posted).await;
+            reporter.wait_for_release(posted).await;
         }
         feeds.iter().for_each(|it| kept.follow(it.address(), None));
         let reader = User::reader(&cluster).await;

@@ -30,12 +30,13 @@ fn open_after_a_flood(count: usize) -> Vec<Outcome> {
             let feed = new_feed(&world, "Junk");
             let mut hand = ByHand::through(&cluster, &feed, &cluster.servers[2]);
             hand.pass = pass;
-            let first = |edition| announce(feed.notice(&[], edition, &Pointer::default(), None));
+            let first =
+                |release_time| announce(feed.notice(&[], release_time, &Pointer::default(), None));
             let outcome = hand.put(first).await.unwrap();
             // A closing with no pass does not take the feed off its opener's count.
             hand.pass = &stranger;
             let _ = hand
-                .put(|edition| Step::Close(feed.closing(edition, 0, &Pointer::default())))
+                .put(|release_time| Step::Close(feed.closing(release_time, 0, &Pointer::default())))
                 .await;
             outcome
         };
@@ -87,7 +88,10 @@ fn known_bug_k50_feeds_that_grow_leave_room_for_those_of_others() {
         let open = async |feed, pass| {
             let mut hand = ByHand::through(&cluster, feed, &cluster.servers[2]);
             hand.pass = pass;
-            hand.put(|edition| announce(feed.notice(&[], edition, &Pointer::default(), None))).await
+            hand.put(|release_time| {
+                announce(feed.notice(&[], release_time, &Pointer::default(), None))
+            })
+            .await
         };
         for some in feeds[1..].chunks(64) {
             join_all(some.iter().map(|feed| open(feed, &cluster.pass))).await;
@@ -95,7 +99,7 @@ fn known_bug_k50_feeds_that_grow_leave_room_for_those_of_others() {
         for some in feeds[1..].chunks(64) {
             join_all(some.iter().map(async |feed| {
                 let hand = ByHand::through(&cluster, feed, &cluster.servers[2]);
-                hand.put(|edition| Step::Close(feed.closing(edition, 1, &long))).await
+                hand.put(|release_time| Step::Close(feed.closing(release_time, 1, &long))).await
             }))
             .await;
         }

@@ -117,7 +117,7 @@ fn a_follower_lists_the_newest_titles_before_it_has_read_any_page() {
         let key = reporter.publish(&world, 1000).await;
         reporter.post(&feed, "First", &key).await;
         let second = reporter.feeds.post(&feed, Post { copies: 2, ..post("Second", &key) }).await;
-        reporter.wait_for_edition(second.unwrap()).await;
+        reporter.wait_for_release(second.unwrap()).await;
         for courier in cluster.house(House::Courier) {
             courier.set_courier_lie(Some(Arc::new(|honest, errand| match errand {
                 Errand::Read { .. } => async { Err(Refusal::Busy) }.boxed(),
@@ -279,13 +279,14 @@ fn repeats_that_keep_meeting_new_branches_do_not_spoil_the_feed() {
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         reporter.post(&feed, "Story", &key).await;
-        for (edition, holder) in (1..=24).zip(holders(&cluster).into_iter().cycle()) {
-            let entry = Entry::new(edition.to_string(), key.clone().into(), 1000);
+        for (release_time, holder) in (1..=24).zip(holders(&cluster).into_iter().cycle()) {
+            let entry = Entry::new(release_time.to_string(), key.clone().into(), 1000);
             let page = Page::after("Lantern", &Pointer::default(), None, &[entry]).encode();
             let keys = reporter.client.publish_bytes("", page.into()).await.unwrap().into();
-            let pointer = Pointer::default().advanced(Link { number: 1, edition, keys });
-            give_pins(&cluster, holder, &[feed.notice(&[], edition, &pointer, None)]).await;
-            if edition % 3 == 0 {
+            let pointer =
+                Pointer::default().advanced(Link { number: 1, edition: release_time, keys });
+            give_pins(&cluster, holder, &[feed.notice(&[], release_time, &pointer, None)]).await;
+            if release_time % 3 == 0 {
                 let again = reporter.feeds.post(&feed, post("Story", &key)).await;
                 assert!(
                     matches!(again, Ok(Posted { number: 1, .. }) | Err(PostError::Tangled(1))),
@@ -334,13 +335,14 @@ fn a_closing_stands_by_as_many_branches_as_a_post_merges() {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
-        for (edition, holder) in (1..).zip(holders(&cluster)) {
-            let entry = Entry::new(edition.to_string(), key.clone().into(), 1000);
+        for (release_time, holder) in (1..).zip(holders(&cluster)) {
+            let entry = Entry::new(release_time.to_string(), key.clone().into(), 1000);
             let page = Page::after("Lantern", &Pointer::default(), None, &[entry]);
             let keys =
                 reporter.client.publish_bytes("", page.encode().into()).await.unwrap().into();
-            let pointer = Pointer::default().advanced(Link { number: 1, edition, keys });
-            give_pins(&cluster, holder, &[feed.notice(&[], edition, &pointer, None)]).await;
+            let pointer =
+                Pointer::default().advanced(Link { number: 1, edition: release_time, keys });
+            give_pins(&cluster, holder, &[feed.notice(&[], release_time, &pointer, None)]).await;
         }
         assert_eq!(reporter.feeds.close(&feed, None).await.unwrap().number, 1);
         let seen = super::closing::seen_by_newcomer(&cluster, &feed).await;

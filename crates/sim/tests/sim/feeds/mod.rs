@@ -138,7 +138,7 @@ impl User {
         self.client.machine.host().unix_time()
     }
 
-    async fn wait_for_edition(&self, posted: Posted) {
+    async fn wait_for_release(&self, posted: Posted) {
         sleep(Duration::from_secs(posted.edition).saturating_sub(self.now())).await;
     }
 }

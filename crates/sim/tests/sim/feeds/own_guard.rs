@@ -10,7 +10,7 @@ use rand::Rng;
 use shelf_net::{
     errand::Errand,
     lane::Lane,
-    notices::{Editions, FeedErrand},
+    notices::{FeedErrand, ReleaseTimes},
     proposals::{PostErrand, seats},
     roster::House,
     rpc::Call,
@@ -29,7 +29,7 @@ const STALL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Spy {
-    /// Sees only the editions. In half of them it stalls a client for two seconds in every three.
+    /// Sees only the release times. Before half of them it stalls a client for two seconds in every three.
     Alone,
     /// Also runs one of the feed's seats, and notes when each step of a post arrives there. It
     /// stalls a client in half of all two-second slots.
@@ -64,10 +64,10 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     let (spying, seat) = (guard(), cluster.server(&seat.id()).machine.id());
     let (suspect, schedule, start) =
         (reporter.client.machine.id(), rng.random::<u64>(), reporter.now() - world.elapsed());
-    let editions = Editions::of(&cluster.network.network, feed.address().id());
+    let release_times = ReleaseTimes::of(&cluster.network.network, feed.address().id());
     // A step goes at the first moment that is a second or two away, and the last step at the next.
-    let moment_of = move |time: u64| editions.next_moment(time + 2);
-    let edition_of = move |time: u64| editions.next(moment_of(time) + 1);
+    let moment_of = move |time: u64| release_times.next_moment(time + 2);
+    let release_time_of = move |time: u64| release_times.next(moment_of(time) + 1);
     let (arrivals, errands) = (Arc::new(Mutex::new(Vec::new())), record_errands(&cluster));
     let seen = arrivals.clone();
     let _tap = world.tap(move |packet| {
@@ -76,7 +76,7 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
             (time.as_secs() / STALL.as_secs(), (packet.from, packet.to) == (suspect, spying));
         let cycle = Duration::from_secs(time.as_secs() / 3 * 3);
         let stalled_until = match spy {
-            Spy::Alone => coin(schedule, edition_of(time.as_secs())).then(|| cycle + STALL),
+            Spy::Alone => coin(schedule, release_time_of(time.as_secs())).then(|| cycle + STALL),
             Spy::Steering => coin(schedule, moment_of(time.as_secs())).then(|| cycle + STALL),
             Spy::WithSeat | Spy::WithCourier => (slot % 2 == u64::from(coin(schedule, slot / 2)))
                 .then(|| Duration::from_secs((slot + 1) * STALL.as_secs())),
@@ -89,7 +89,7 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     });
 
     // Each post begins at a random point between two of the times that the spy can tell apart.
-    let rest_max = if spy == Spy::Alone { 2 * period } else { editions.moment_gap() };
+    let rest_max = if spy == Spy::Alone { 2 * period } else { release_times.moment_gap() };
     let mut appeared = Vec::new();
     for number in 0..POSTS {
         sleep(rng.random_range(Duration::ZERO..rest_max)).await;
@@ -98,7 +98,7 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     let mut times = Vec::from_iter(arrivals.lock().iter().map(Duration::as_secs));
     assert!(times.len() >= POSTS);
     assert!(
-        times.iter().all(|time| editions.next_moment(*time) == *time),
+        times.iter().all(|time| release_times.next_moment(*time) == *time),
         "a step came between moments"
     );
     if spy == Spy::WithCourier {
@@ -110,7 +110,9 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     }
     // A post should come more often where the client was left alone.
     let fit = |schedule: u64| match spy {
-        Spy::Alone => appeared.iter().filter(|edition| !coin(schedule, **edition)).count(),
+        Spy::Alone => {
+            appeared.iter().filter(|release_time| !coin(schedule, **release_time)).count()
+        }
         Spy::Steering => times.iter().filter(|moment| !coin(schedule, **moment)).count(),
         Spy::WithSeat | Spy::WithCourier => {
             let slots = times.iter().map(|time| time / STALL.as_secs());

@@ -1,4 +1,4 @@
-//! Posting: numbers, races, editions and passes.
+//! Posting: numbers, races, release times and passes.
 
 use std::{sync::Arc, time::Duration};
 
@@ -67,7 +67,7 @@ fn a_title_that_differs_only_by_a_space_at_its_end_is_not_posted_twice() {
 }
 
 #[test]
-fn a_post_whose_answer_comes_after_its_edition_is_not_posted_twice() {
+fn a_post_whose_answer_comes_after_its_release_time_is_not_posted_twice() {
     World::run(1, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -114,7 +114,7 @@ fn a_step_reaches_the_seats_once_although_its_circuit_ends_before_the_moment() {
 }
 
 #[test]
-fn no_client_or_guard_is_shown_a_notice_before_its_edition() {
+fn no_client_or_guard_is_shown_a_notice_before_its_release_time() {
     World::run(2, async |world| {
         let (cluster, feed) = (start(&world, 60), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -125,7 +125,7 @@ fn no_client_or_guard_is_shown_a_notice_before_its_edition() {
             guards.contains(&it.to) && it.bytes.windows(32).any(|bytes| *bytes == feed_key)
         });
         let hand = ByHand::new(&cluster, &feed);
-        sleep(SECOND * hand.editions.next(hand.now().as_secs()) as u32 - hand.now()).await;
+        sleep(SECOND * hand.release_times.next(hand.now().as_secs()) as u32 - hand.now()).await;
         let posted = reporter.post(&feed, "First", &key).await;
         sleep(SECOND * posted.edition as u32 - reporter.now() - SECOND / 2).await;
         let (carrier, id) = (reporter.client.carrier(), feed.address().id());
@@ -149,7 +149,7 @@ fn no_client_or_guard_is_shown_a_notice_before_its_edition() {
 }
 
 #[test]
-fn a_notice_needs_a_pass_the_feeds_signature_and_a_coming_edition() {
+fn a_notice_needs_a_pass_the_feeds_signature_and_a_coming_release_time() {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let (reader, stranger) = (User::reader(&cluster).await, Pass::from_seed([9; 32]));
@@ -158,31 +158,46 @@ fn a_notice_needs_a_pass_the_feeds_signature_and_a_coming_edition() {
         assert!(matches!(refused, Err(PostError::Publish(PublishError::NoPass))));
 
         let hand = ByHand::new(&cluster, &feed);
-        let notice = |edition| feed.notice(&[], edition, &Pointer::default(), None);
-        let altered = |edition| {
-            let mut notice = notice(edition);
+        let notice = |release_time| feed.notice(&[], release_time, &Pointer::default(), None);
+        let altered = |release_time| {
+            let mut notice = notice(release_time);
             notice.round += 1;
             notice
         };
         let mut strangers = hand.clone();
         strangers.pass = &stranger;
-        assert_eq!(strangers.put(|edition| announce(notice(edition))).await, Err(Refusal::BadPass));
-        assert_eq!(hand.put(|edition| announce(altered(edition))).await, Err(Refusal::Malformed));
+        assert_eq!(
+            strangers.put(|release_time| announce(notice(release_time))).await,
+            Err(Refusal::BadPass)
+        );
+        assert_eq!(
+            hand.put(|release_time| announce(altered(release_time))).await,
+            Err(Refusal::Malformed)
+        );
 
         // Nor can a holder bring one in by itself.
-        let edition = hand.editions.next(hand.now().as_secs());
-        for (pass, notice) in [(&stranger, notice(edition)), (&cluster.pass, altered(edition))] {
+        let release_time = hand.release_times.next(hand.now().as_secs());
+        for (pass, notice) in
+            [(&stranger, notice(release_time)), (&cluster.pass, altered(release_time))]
+        {
             tell(&cluster.servers[1], &cluster.servers[2], pass, &notice).await;
         }
         for shift in [-40, 1, 20, 3600] {
-            let untimely = |edition: u64| announce(notice(edition.saturating_add_signed(shift)));
+            let untimely =
+                |release_time: u64| announce(notice(release_time.saturating_add_signed(shift)));
             assert_eq!(hand.put(untimely).await, Ok(Outcome::Refused));
         }
         assert_eq!(cluster.metric("feeds"), 0.0);
-        assert_eq!(hand.put(|edition| announce(notice(edition))).await, Ok(Outcome::Agreed));
+        assert_eq!(
+            hand.put(|release_time| announce(notice(release_time))).await,
+            Ok(Outcome::Agreed)
+        );
         // The next must name that one.
         sleep(cluster.plan.grace).await;
-        assert_eq!(hand.put(|edition| announce(notice(edition))).await, Ok(Outcome::Refused));
+        assert_eq!(
+            hand.put(|release_time| announce(notice(release_time))).await,
+            Ok(Outcome::Refused)
+        );
     });
 }
 
@@ -249,7 +264,8 @@ fn a_full_board_refuses_new_feeds_and_known_ones_go_on() {
         reporter.post(&known, "First", &key).await;
         let junk = async || {
             let junk = new_feed(&world, "Junk");
-            let closing = |edition| Step::Close(junk.closing(edition, 0, &Pointer::default()));
+            let closing =
+                |release_time| Step::Close(junk.closing(release_time, 0, &Pointer::default()));
             ByHand::through(&cluster, &junk, &cluster.servers[2]).put(closing).await
         };
         let mut batches = 0;

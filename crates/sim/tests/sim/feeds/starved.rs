@@ -23,7 +23,7 @@ fn a_follower_with_only_two_working_paths_hears_all_its_feeds() {
         }
         let paths = reader.client.paths_through(guard);
         paths[..4].iter().for_each(|path| cluster.server(&path.middle).kill());
-        reader.wait_for_edition(posted[2]).await;
+        reader.wait_for_release(posted[2]).await;
         sleep(30 * SECOND).await;
         feeds.iter().for_each(|feed| reader.follow(feed));
         wait_for("three stories", (60 + 3 * 18) * SECOND, || reader.ready().len() == 3).await;
@@ -50,7 +50,7 @@ fn a_follower_whose_spare_paths_are_full_hears_all_its_feeds() {
             let posted = join_all(feeds.iter().map(|it| reporter.post(it, "News", &key))).await;
             reporter.client.machine.kill();
             for posted in posted {
-                reader.wait_for_edition(posted).await;
+                reader.wait_for_release(posted).await;
             }
             let guard = cluster.server(&reader.client.carrier().paths()[0][0]);
             for (at, path) in reader.client.paths_through(guard).iter().enumerate() {
@@ -83,7 +83,7 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
             let posted = reporter.post(&feed, "News", &small).await;
             reporter.client.machine.kill();
             let user = User::reporter(&cluster, Lane::Reader).await;
-            user.wait_for_edition(posted).await;
+            user.wait_for_release(posted).await;
             let circuits_last = async {
                 loop {
                     let circuit = user.client.carrier().long_lived().remove(0);
@@ -147,7 +147,7 @@ fn a_story_gets_its_turns_beside_feeds_that_keep_posting_smaller_ones() {
             let news = async {
                 let key = reporter.publish(&world, size).await;
                 sleep(40 * SECOND).await;
-                reader.wait_for_edition(reporter.post(&feeds[0], "Large", &key).await).await;
+                reader.wait_for_release(reporter.post(&feeds[0], "Large", &key).await).await;
                 let is_ready = || reader.ready().iter().any(|it| it.key == key);
                 wait_for("the story", (60 + rounds * 5 * 18) * SECOND, is_ready).await;
             };
@@ -191,7 +191,7 @@ fn story_beside_a_fetch(size: usize, is_front_page: bool, seconds: u32) {
         let posted = reporter.post(&feed, "News", &story).await;
         reporter.client.machine.kill();
         let reader = User::reader(&cluster).await;
-        reader.wait_for_edition(posted).await;
+        reader.wait_for_release(posted).await;
         match is_front_page {
             true => {
                 _ = cluster.order(Order::FrontPage(Some(feed.address().to_bytes().into()))).await
@@ -226,7 +226,7 @@ fn fetch_beside_stories(is_front_page: bool) {
         reporter.client.machine.kill();
         let reader = User::reader(&cluster).await;
         for posted in posted {
-            reader.wait_for_edition(posted).await;
+            reader.wait_for_release(posted).await;
         }
         match is_front_page {
             true => {

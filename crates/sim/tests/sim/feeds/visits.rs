@@ -120,7 +120,7 @@ fn a_new_home_has_ten_feeds_within_seconds_on_every_lane() {
             stand.feeds.iter().for_each(|feed| reader.follow(feed));
             let waits = waits(&reader, 20).await;
             println!("{lane}: titles and stories after {waits:.1?} s");
-            // Stories are held back for up to the time between editions.
+            // Stories are held back for up to the time between release times.
             let hold = stand.cluster.plan.grace.as_secs_f64();
             assert!(waits[0] <= limits[0] && waits[1] <= hold + limits[1], "{lane}: {waits:?}");
         }
@@ -163,7 +163,7 @@ fn news_beside_fetches(lane: Lane, sizes: &[usize], limit: Duration) {
             for size in sizes {
                 let story = stand.reporter.publish(&world, *size).await;
                 let posted = stand.reporter.post(&stand.feeds[0], "News", &story).await;
-                stand.reporter.wait_for_edition(posted).await;
+                stand.reporter.wait_for_release(posted).await;
             }
             wait_for("the story", limit, || reader.ready().len() == 1).await;
         };
@@ -254,7 +254,7 @@ fn a_long_story_takes_several_circuits_at_once_and_is_right_though_a_courier_lie
         let key = stand.reporter.client.publish_bytes("story", content.clone()).await.unwrap();
         stand
             .reporter
-            .wait_for_edition(stand.reporter.post(&stand.feeds[0], "Long", &key).await)
+            .wait_for_release(stand.reporter.post(&stand.feeds[0], "Long", &key).await)
             .await;
         let asked = Arc::new(Mutex::new(0));
         for is_lied_to in [false, true] {

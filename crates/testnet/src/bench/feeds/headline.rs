@@ -18,11 +18,11 @@ use crate::{
     },
 };
 
-/// Calls are counted from this long before the edition.
+/// Calls are counted from this long before the release time.
 const LEAD_SECONDS: f64 = 1.0;
 const TRIES: usize = 3;
 
-/// Posts the story, and counts calls from its edition until every reader has it.
+/// Posts the story, and counts calls from its release time until every reader has it.
 pub async fn headline(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Result<Findings> {
     for _ in 0..TRIES {
         if let Some(findings) = count_one(setup, net, record).await? {
@@ -32,21 +32,22 @@ pub async fn headline(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Resu
     anyhow::bail!("the holders' counts came only after the edition, {TRIES} times in a row")
 }
 
-/// `None` if the count began after the edition, and so would miss the readers' calls.
+/// `None` if the count began after the release time, and so would miss the readers' calls.
 async fn count_one(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Result<Option<Findings>> {
     let (feed, reporter) = (new_feed()?, setup.reporter().await?);
     setup.readers.iter().try_for_each(|reader| reader.feeds.follow(&feed.address()))?;
     let story = Document::publish(&reporter.client, setup.args.size_max.0).await?;
-    let edition = reporter.feeds.post(&feed, post_of(&story)).await?.edition;
+    let release_time = reporter.feeds.post(&feed, post_of(&story)).await?.edition;
     // It would go on reading randomizers ahead, and those calls are not the readers'.
     drop(reporter);
 
-    sleep(Duration::from_secs_f64((edition as f64 - LEAD_SECONDS - record.now()).max(0.0))).await;
+    sleep(Duration::from_secs_f64((release_time as f64 - LEAD_SECONDS - record.now()).max(0.0)))
+        .await;
     let before = holders_calls(setup.machine, net).await?;
-    if record.now() >= edition as f64 {
+    if record.now() >= release_time as f64 {
         return Ok(None);
     }
-    let receive = setup.readers.iter().map(|reader| reader.receive(record, &story, edition));
+    let receive = setup.readers.iter().map(|reader| reader.receive(record, &story, release_time));
     let samples = try_join_all(receive).await?;
     let after = holders_calls(setup.machine, net).await?;
 

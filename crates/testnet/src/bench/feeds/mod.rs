@@ -33,7 +33,7 @@ use super::{
     report::{Calls, Class, Sample, VisitCost},
 };
 
-/// It sets the time between editions, and still outlasts most raids.
+/// It sets the time between release times, and still outlasts most raids.
 pub const GRACE_USUAL: Duration = Duration::from_secs(60);
 /// A story or a listing that takes longer than this has failed.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -149,10 +149,15 @@ impl User {
         Sample { size, start, end: record.now(), failure }
     }
 
-    /// Times the wait from an edition until its story is ready, and then checks every byte.
-    async fn receive(&self, record: &Record, story: &Document, edition: u64) -> Result<Sample> {
+    /// Times the wait from a release time until its story is ready, and then checks every byte.
+    async fn receive(
+        &self,
+        record: &Record,
+        story: &Document,
+        release_time: u64,
+    ) -> Result<Sample> {
         let is_ready = |feeds: &Feeds| feeds.stories_with(story.key()).iter().any(|it| it.ready);
-        let mut sample = self.wait(record, story.size(), edition as f64, is_ready).await;
+        let mut sample = self.wait(record, story.size(), release_time as f64, is_ready).await;
         if sample.failure.is_none() {
             sample.failure = record.time(&self.client, story).await?.failure;
         }

@@ -34,9 +34,9 @@ pub async fn newcomer(setup: &Setup<'_>, record: &Record) -> Result<Findings> {
         reporter.feeds.post_all(&feed, page.to_vec()).await?;
     }
     // Alone, so that the latest entries were not all posted as one page.
-    let edition = reporter.feeds.post(&feed, post(entries)).await?.edition;
+    let release_time = reporter.feeds.post(&feed, post(entries)).await?.edition;
     drop(reporter);
-    sleep(Duration::from_secs_f64((edition as f64 - record.now()).max(0.0))).await;
+    sleep(Duration::from_secs_f64((release_time as f64 - record.now()).max(0.0))).await;
 
     let follow = async |reader: &User, is_second: bool| {
         sleep(random_wait(FOLLOW_AFTER_SECONDS)).await;

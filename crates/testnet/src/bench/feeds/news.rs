@@ -175,10 +175,10 @@ impl Run {
         .await;
         let failure = posted.as_ref().err().map(ToString::to_string);
         self.note(Kind::Post, Sample { size, start, end: self.record.now(), failure });
-        let Ok((edition, story)) = posted else { return Ok(None) };
+        let Ok((release_time, story)) = posted else { return Ok(None) };
 
         let receive = async |reader: &Reader| -> Result<()> {
-            let sample = reader.user.receive(&self.record, &story, edition).await?;
+            let sample = reader.user.receive(&self.record, &story, release_time).await?;
             let was_caught_up = reader.caught_up_at.get().is_some_and(|at| *at <= sample.start);
             let kind = match reader.habit {
                 _ if !was_caught_up => Kind::ReadyWhileCatchingUp,

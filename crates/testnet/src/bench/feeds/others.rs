@@ -46,11 +46,12 @@ pub async fn seed(setup: &Setup<'_>, net: &Testnet, story: &Document, now: u64) 
     for _ in 0..count.div_ceil(FEEDS_PER_POST) {
         feeds[rng.sample(&ranks)].push(now - rng.random_range(0..HALF_DAY));
     }
-    for editions in &mut feeds {
-        editions
-            .extend(editions.is_empty().then(|| now - rng.random_range(HALF_DAY..60 * HALF_DAY)));
-        editions.sort_unstable();
-        editions.drain(..editions.len().saturating_sub(TITLES_MAX));
+    for release_times in &mut feeds {
+        release_times.extend(
+            release_times.is_empty().then(|| now - rng.random_range(HALF_DAY..60 * HALF_DAY)),
+        );
+        release_times.sort_unstable();
+        release_times.drain(..release_times.len().saturating_sub(TITLES_MAX));
     }
     feeds.sort_by_key(|it| it.last().copied());
 
@@ -63,9 +64,9 @@ pub async fn seed(setup: &Setup<'_>, net: &Testnet, story: &Document, now: u64) 
     let mut addresses = Vec::new();
     for some in feeds.chunks(Notices::ITEMS_MAX) {
         let mut notices = Vec::new();
-        for editions in some {
+        for release_times in some {
             let secret = FeedSecret::new(rng.random(), "The Daily Lantern")?;
-            let notice = notice(&secret, editions, story.key(), story.size());
+            let notice = notice(&secret, release_times, story.key(), story.size());
             notices.push(Stamped { stamp: pass.stamp(&subject(&notice)), notice });
             addresses.push(secret.address());
         }
@@ -78,15 +79,16 @@ pub async fn seed(setup: &Setup<'_>, net: &Testnet, story: &Document, now: u64) 
 /// Its headlines have every entry, so its page is never read.
 fn notice(
     secret: &FeedSecret,
-    editions: &[u64],
+    release_times: &[u64],
     key: &FileKey,
     size: u64,
 ) -> shelf_format::feed::Notice {
     let entry = Entry::new("x".repeat(TITLE_BYTES), key.clone().into(), size);
-    let entries =
-        Vec::from_iter(editions.iter().map(|&edition| Entry { edition, ..entry.clone() }));
+    let entries = Vec::from_iter(
+        release_times.iter().map(|&release_time| Entry { edition: release_time, ..entry.clone() }),
+    );
     let page = Page::after(secret.name(), &Pointer::default(), None, &entries);
-    let edition = editions[editions.len() - 1];
-    let link = Link { number: page.last(), edition, keys: key.clone().into() };
-    secret.notice(&[], edition, &Pointer::default().advanced(link), Some(&page))
+    let release_time = release_times[release_times.len() - 1];
+    let link = Link { number: page.last(), edition: release_time, keys: key.clone().into() };
+    secret.notice(&[], release_time, &Pointer::default().advanced(link), Some(&page))
 }

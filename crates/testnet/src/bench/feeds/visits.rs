@@ -43,7 +43,7 @@ const ARRIVALS: f64 = 30.0;
 const EARLY: f64 = 120.0;
 const REPORTERS: usize = 6;
 const POSTS_AT_ONCE: usize = 100;
-/// From an edition until every courier shows its notices.
+/// From a release time until every courier shows its notices.
 const SPREAD_SECONDS: f64 = 5.0;
 const MIB: u64 = 1 << 20;
 
@@ -306,8 +306,8 @@ async fn post_to_each(
     let posts = stream::iter(secrets.into_iter().zip(reporters.iter().cycle()))
         .map(post)
         .buffered(POSTS_AT_ONCE);
-    let (editions, feeds): (Vec<u64>, _) = posts.try_collect().await?;
-    let last = editions.into_iter().max().unwrap_or(0) as f64;
+    let (release_times, feeds): (Vec<u64>, _) = posts.try_collect().await?;
+    let last = release_times.into_iter().max().unwrap_or(0) as f64;
     sleep(Duration::from_secs_f64((last + SPREAD_SECONDS - record.now()).max(0.0))).await;
     Ok(feeds)
 }

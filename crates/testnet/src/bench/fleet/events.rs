@@ -16,7 +16,7 @@ pub enum Activity {
     Fetch,
     /// The file that everyone asks for.
     Headline,
-    /// From a story's edition until it is ready in memory.
+    /// From a story's release time until it is ready in memory.
     Story,
     /// A visitor's wait from its start until its lane runs.
     Arrival,

@@ -18,7 +18,7 @@ use super::{
 };
 
 const STEPS: usize = 14;
-/// An edition and the guards' next index have come by then.
+/// A release time and the guards' next index have come by then.
 const SETTLING: Duration = Duration::from_secs(90);
 
 /// Each event, with the model just before it.
@@ -181,8 +181,8 @@ impl Play {
         outcome: Result<Posted, PostError>,
     ) -> Answer {
         let answer = match outcome {
-            Ok(Posted { number, edition }) => {
-                self.tell(Told { edition, number, command });
+            Ok(Posted { number, edition: release_time }) => {
+                self.tell(Told { edition: release_time, number, command });
                 Answer::Number(number)
             }
             Err(PostError::Corrected { by, .. }) => Answer::Outdated(by.number),
@@ -217,10 +217,11 @@ impl Play {
             Vec::from_iter((0..self.rng.random_range(15..=20)).map(|_| self.draft(None)));
         let (feeds, posts) =
             (self.desk.feeds.despite_gaps(true), self.posts[commands[0]..].to_vec());
-        let Posted { number, edition } = feeds.post_all(&self.feed, posts).await.unwrap();
-        (number..)
-            .zip(commands)
-            .for_each(|(number, command)| self.tell(Told { edition, number, command }));
+        let Posted { number, edition: release_time } =
+            feeds.post_all(&self.feed, posts).await.unwrap();
+        (number..).zip(commands).for_each(|(number, command)| {
+            self.tell(Told { edition: release_time, number, command })
+        });
     }
 
     /// Sets the holders' disks aside, or goes over to those, or joins both sides.
