@@ -32,7 +32,7 @@ pub const ITEM_BYTES_MAX: usize = 4096;
 pub const PANEL: usize = 9;
 
 const ROWS_LABEL: &str = "lanternshelf 6 feed index";
-const MARK_BITS: u32 = 24;
+const STATE_BITS: u32 = 24;
 /// Set in the rows that are all hash.
 const LONG: Row = 1 << 63;
 /// A notice may reach the panel so many seconds after its release time.
@@ -189,15 +189,15 @@ impl Seal {
 }
 
 impl State {
-    /// That of the latest notices with these [marks](Notice::mark), if there are any.
-    pub fn of(marks: impl IntoIterator<Item = [u8; 32]>) -> Option<Self> {
-        let mut marks = Vec::from_iter(marks);
-        marks.sort_unstable();
-        (!marks.is_empty()).then(|| Self(u64::from_le_bytes(start_of_hash(marks.as_flattened()))))
+    /// That of the latest notices with these [hashes](Notice::state_hash), if there are any.
+    pub fn of(hashes: impl IntoIterator<Item = [u8; 32]>) -> Option<Self> {
+        let mut hashes = Vec::from_iter(hashes);
+        hashes.sort_unstable();
+        (!hashes.is_empty()).then(|| Self(u64::from_le_bytes(start_of_hash(hashes.as_flattened()))))
     }
 
     fn short(self, feed: FeedId) -> Row {
-        stem(feed) | (self.0 % (1 << MARK_BITS)).max(1)
+        stem(feed) | (self.0 % (1 << STATE_BITS)).max(1)
     }
 
     fn long(self, feed: FeedId) -> Row {
@@ -246,12 +246,12 @@ impl Index {
 
 /// A feed's row with no state.
 fn stem(FeedId([a, b, c, ..]): FeedId) -> Row {
-    Row::from(u32::from_be_bytes([0, a, b, c])) << MARK_BITS
+    Row::from(u32::from_be_bytes([0, a, b, c])) << STATE_BITS
 }
 
 fn rows_of(rows: &[Row], feed: FeedId) -> &[Row] {
     let [start, end] =
-        [0, 1 << MARK_BITS].map(|it| rows.partition_point(|row| *row < stem(feed) + it));
+        [0, 1 << STATE_BITS].map(|it| rows.partition_point(|row| *row < stem(feed) + it));
     &rows[start..end]
 }
 

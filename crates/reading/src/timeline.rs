@@ -128,7 +128,7 @@ mod tests {
             replaced_mark: entries
                 .iter()
                 .rposition(|old| it.0 >= 10 && Some(old.0) == it.1)
-                .map(|at| plain(at).mark()),
+                .map(|at| plain(at).short_hash()),
             ..plain(at)
         };
         let made = Vec::from_iter(entries.iter().enumerate().map(entry));
@@ -149,7 +149,7 @@ mod tests {
             is_new: true,
             replaces,
             replaced_by: versions[place].replaced_by.map(|at| entries[at].0),
-            mark: made[place].mark(),
+            mark: made[place].short_hash(),
             place,
             current: versions[place].current,
             disowned: false,

@@ -85,7 +85,7 @@ pub async fn entries(site: Shared, Json(place): Json<Place>) -> Answer {
             "written": entry.title,
             "key": entry.keys[0].expose_text(), "copies": entry.keys.len(),
             "replaces": entry.replaces, "label": version.label.to_string(),
-            "exact": Label { number: *number, mark: version.label.mark.or(Some(entry.mark())) }.to_string(),
+            "exact": Label { number: *number, mark: version.label.mark.or(Some(entry.short_hash())) }.to_string(),
             "replacedBy": version.replaced_by.map(|at| entries[at].0),
         })
     });

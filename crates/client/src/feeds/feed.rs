@@ -147,7 +147,7 @@ impl Feed {
         };
         if !self.brief.as_ref().is_some_and(is_later) {
             (self.brief, self.lookups.needs_notice) = (None, false);
-            self.state = State::of(self.latest.iter().map(Notice::mark));
+            self.state = State::of(self.latest.iter().map(Notice::state_hash));
         }
         self.read_latest(heard_at);
         true
@@ -180,14 +180,14 @@ impl Feed {
 
     /// The headlines of `brief`, unless it is known, outdated or forged.
     fn open_brief(&self, brief: &Brief) -> Option<Headlines> {
-        let is_known = self.state == State::of([brief.mark()]);
+        let is_known = self.state == State::of([brief.state_hash()]);
         let is_outdated = self.closed().is_some() || self.release_time() > Some(brief.edition);
         (!is_known && !is_outdated).then(|| brief.open(&self.address))?
     }
 
     fn take_brief(&mut self, brief: Brief, headlines: Headlines, heard_at: Option<Instant>) {
         self.add_headlines(headlines, brief.edition, heard_at);
-        (self.state, self.brief) = (State::of([brief.mark()]), Some(brief));
+        (self.state, self.brief) = (State::of([brief.state_hash()]), Some(brief));
     }
 
     fn add_headlines(
@@ -285,7 +285,7 @@ impl Feed {
         };
         if let Some(place) = { self.versions(number).find(|it| is_it(it.1)).map(|it| *it.0) } {
             let item = self.items.get_mut(&place)?;
-            item.entry.take_mark_from(&entry);
+            item.entry.take_target_hash_from(&entry);
             if item.is_headline && !is_headline {
                 item.copies.add_keys(&entry.keys);
                 item.entry = Entry { replaced_mark: item.entry.replaced_mark, ..entry };

@@ -164,10 +164,11 @@ impl Library {
         stories
     }
 
-    pub(super) fn mark_listed(&mut self, EntryId(address, number, mark): EntryId) {
+    pub(super) fn mark_listed(&mut self, EntryId(address, number, short_hash): EntryId) {
         let Some(feed) = self.feeds.get_mut(&address) else { return };
         for (_, item) in feed.items.range_mut((number, 0)..=(number, u8::MAX)) {
-            item.is_listed |= super::Label { number, mark: Some(mark) }.fits(number, &item.entry);
+            item.is_listed |=
+                super::Label { number, mark: Some(short_hash) }.fits(number, &item.entry);
         }
     }
 

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use shelf_format::feed::Label;
 use shelf_format::{
     FileKey,
-    feed::{Address, Entry, FeedSecret, Mark},
+    feed::{Address, Entry, FeedSecret, ShortHash},
 };
 use shelf_net::{
     errand::Errand,
@@ -133,7 +133,7 @@ pub struct Story {
     /// The feed has shown another entry under the same number.
     pub forked: bool,
     /// Tells it from such an entry.
-    pub mark: Mark,
+    pub mark: ShortHash,
     /// Its place among its feed's entries, which holds only within one list.
     pub place: usize,
     /// The place of its story's newest version, which may be its own.
@@ -142,7 +142,7 @@ pub struct Story {
 
 /// Names one entry of a followed feed.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct EntryId(Address, u64, Mark);
+pub struct EntryId(Address, u64, ShortHash);
 
 /// A client follows as many feeds as it can.
 #[derive(Debug, thiserror::Error)]

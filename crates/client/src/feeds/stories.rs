@@ -61,7 +61,7 @@ impl Feed {
                     .map(|at| all[standing[at]].number),
                 disowned: is_disowned,
                 forked: self.is_shared(number),
-                mark: label.mark.unwrap_or_else(|| item.entry.mark()),
+                mark: label.mark.unwrap_or_else(|| item.entry.short_hash()),
                 place,
                 current: version.map_or(place, |it| standing[it.current]),
             })

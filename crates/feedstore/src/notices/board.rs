@@ -119,7 +119,7 @@ impl Board {
         let state = |(id, feed): (&FeedId, &Feed)| {
             let shown = || feed.holding.0.iter().filter(|it| it.is_shown);
             let is_closed = shown().any(|it| it.notice().closed.is_some());
-            Some((*id, State::of(shown().map(|it| it.mark))?, is_closed))
+            Some((*id, State::of(shown().map(|it| it.state_hash))?, is_closed))
         };
         self.feeds.iter().filter_map(state).collect()
     }

@@ -18,7 +18,7 @@ pub(super) struct Holding(pub Vec<Held>);
 pub(super) struct Held {
     pub stamped: Stamped,
     pub digest: Digest,
-    pub mark: [u8; 32],
+    pub state_hash: [u8; 32],
     pub bytes: usize,
     pub is_pin: bool,
     /// Among the latest of all the notices.
@@ -32,8 +32,9 @@ pub(super) struct Held {
 impl Held {
     pub fn new(stamped: Stamped, is_pin: bool) -> Self {
         let (digest, bytes) = (stamped.digest(), wire::encode(&stamped).len());
-        let (mark, [is_latest, is_shown, is_spread]) = (stamped.notice.mark(), [false; 3]);
-        Self { stamped, digest, mark, bytes, is_pin, is_latest, is_shown, is_spread }
+        let (state_hash, [is_latest, is_shown, is_spread]) =
+            (stamped.notice.state_hash(), [false; 3]);
+        Self { stamped, digest, state_hash, bytes, is_pin, is_latest, is_shown, is_spread }
     }
 
     pub fn notice(&self) -> &Notice {

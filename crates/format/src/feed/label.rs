@@ -1,4 +1,4 @@
-//! How people name an entry: by its number, and by its mark too where a fork has given two one number.
+//! How people name an entry: by its number, and its short hash if a fork has given two one number.
 
 use std::{fmt, str::FromStr};
 
@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::Entry;
 
-/// See [`Entry::mark`].
-pub type Mark = [u8; 4];
+/// See [`Entry::short_hash`].
+pub type ShortHash = [u8; 4];
 
 /// Written as `2`, or as `2-9f03c1aa`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Label {
     pub number: u64,
-    pub mark: Option<Mark>,
+    pub mark: Option<ShortHash>,
 }
 
 /// A text is no label.
@@ -28,8 +28,9 @@ impl Label {
         let mut others = all.filter(|it| !it.is_like(entry)).peekable();
         let is_twin = |it: &Entry| it.title == entry.title && it.keys[0] == entry.keys[0];
         let is_shared = others.peek().is_some();
-        let mark = || if others.any(is_twin) { entry.full_mark() } else { entry.mark() };
-        Self { number, mark: is_shared.then(mark) }
+        let short_hash =
+            || if others.any(is_twin) { entry.full_hash() } else { entry.short_hash() };
+        Self { number, mark: is_shared.then(short_hash) }
     }
 
     /// Whether it can mean `entry`, which has `number`.
@@ -55,14 +56,17 @@ impl FromStr for Label {
     fn from_str(text: &str) -> Result<Self, LabelError> {
         let mut parts = text.trim().splitn(2, '-');
         let number = parts.next().and_then(|it| it.parse().ok()).ok_or(LabelError)?;
-        let mark = |text: &str| HEX.decode(text.as_bytes()).ok()?.try_into().ok();
-        Ok(Self { number, mark: parts.next().map(|it| mark(it).ok_or(LabelError)).transpose()? })
+        let short_hash = |text: &str| HEX.decode(text.as_bytes()).ok()?.try_into().ok();
+        Ok(Self {
+            number,
+            mark: parts.next().map(|it| short_hash(it).ok_or(LabelError)).transpose()?,
+        })
     }
 }
 
 impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.number)?;
-        self.mark.iter().try_for_each(|mark| write!(f, "-{}", HEX.encode(mark)))
+        self.mark.iter().try_for_each(|short_hash| write!(f, "-{}", HEX.encode(short_hash)))
     }
 }

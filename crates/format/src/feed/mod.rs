@@ -14,7 +14,7 @@ pub mod v1;
 mod versions;
 
 pub use address::{Address, AddressError, FeedId, FeedSecret, NAME_BYTES_MAX, SecretError};
-pub use label::{Label, LabelError, Mark};
+pub use label::{Label, LabelError, ShortHash};
 pub use lineage::{CLOSINGS_MAX, LATEST_MAX, Rank, latest_notices, parents};
 pub use notice::{Author, Brief, Headlines, NOTICE_BYTES_MAX, Notice};
 pub use page::{

@@ -189,7 +189,7 @@ impl Brief {
     }
 
     /// That of its notice.
-    pub fn mark(&self) -> [u8; 32] {
+    pub fn state_hash(&self) -> [u8; 32] {
         Label::Notice.hash(&[&self.statement()])
     }
 
@@ -279,7 +279,7 @@ impl Notice {
     }
 
     /// Names the notice to those who may have only its [`Brief`].
-    pub fn mark(&self) -> [u8; 32] {
+    pub fn state_hash(&self) -> [u8; 32] {
         Label::Notice.hash(&[&self.statement()])
     }
 
@@ -368,8 +368,11 @@ impl fmt::Debug for Notice {
 
 /// Tells one run of entries from another.
 fn trace<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> [u8; 4] {
-    let marks = Vec::from_iter(entries.into_iter().map(Entry::mark));
-    *Label::EntryMark.hash(&[marks.as_flattened()]).first_chunk().expect("a hash has 32 bytes")
+    let short_hashes = Vec::from_iter(entries.into_iter().map(Entry::short_hash));
+    *Label::EntryMark
+        .hash(&[short_hashes.as_flattened()])
+        .first_chunk()
+        .expect("a hash has 32 bytes")
 }
 
 fn seal(address: &Address, salt: &[u8; 16], text: &[u8]) -> Bytes {

@@ -6,7 +6,7 @@ use std::{fmt, ops::Deref};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use super::{Label, Mark, NAME_BYTES_MAX, decode, encode, notice::POINTER_BYTES_MAX, v1};
+use super::{Label, NAME_BYTES_MAX, ShortHash, decode, encode, notice::POINTER_BYTES_MAX, v1};
 use crate::{FileKey, hashing, layout::OpenError};
 
 /// The longest title, in bytes of UTF-8.
@@ -24,8 +24,8 @@ const REPEAT_BYTES_MAX: usize = 8 * 1024;
 const NUMBER_MAX: u64 = 1 << 48;
 /// The most links to other branches in a page or a pointer.
 const MERGED_MAX: usize = 20;
-/// The high half of a `moved_from` whose low half is a full mark.
-const FULL_MARK_TAG: u64 = 1 << 17;
+/// The high half of a `moved_from` whose low half is a full hash.
+const FULL_HASH_TAG: u64 = 1 << 17;
 
 /// The keys of one to [`COPIES_MAX`] copies of the same content.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,10 +44,11 @@ pub struct Entry {
     /// When it appeared, in seconds since 1970. The page that adds it stores 0, and the link to
     /// that page has the time, so that no page shows how long its upload took.
     pub edition: u64,
-    /// The [mark](Self::mark) of the entry that it corrects, since a fork can give two one number.
-    pub replaced_mark: Option<Mark>,
+    /// The [short hash](Self::short_hash) of the entry that it corrects, since a fork can give two
+    /// one number.
+    pub replaced_mark: Option<ShortHash>,
     /// The number that it had first, unconfirmed, if another entry turned out to have that too.
-    /// Or, above all numbers, the full mark of the entry that it corrects: see [`Self::name_target`].
+    /// Or, above all numbers, the full hash of the entry that it corrects: see [`Self::name_target`].
     pub moved_from: Option<u64>,
 }
 
@@ -244,9 +245,9 @@ impl Entry {
     }
 
     /// For two that are [alike](Self::is_like), of which version 0.6 may have stored one without
-    /// its target's mark. What is kept of them must not depend on which was read first.
-    pub fn take_mark_from(&mut self, other: &Self) {
-        self.replaced_mark = self.replaced_mark.or(other.target_mark());
+    /// its target's short hash. What is kept of them must not depend on which was read first.
+    pub fn take_target_hash_from(&mut self, other: &Self) {
+        self.replaced_mark = self.replaced_mark.or(other.target_hash());
     }
 
     /// Whether this, as entry `number`, is where `old` has moved to from `old_number`.
@@ -260,46 +261,49 @@ impl Entry {
 
     /// The entry that it corrects.
     pub fn corrected(&self) -> Option<Label> {
-        self.replaces.map(|number| Label { number, mark: self.target_mark() })
+        self.replaces.map(|number| Label { number, mark: self.target_hash() })
     }
 
-    /// Names `old` as what it corrects. Version 0.6 must find the plain mark, or it goes on showing
-    /// `old` as current. So a full mark goes where that version copies it and takes no notice.
+    /// Names `old` as what it corrects. Version 0.6 must find the short hash, or it goes on showing
+    /// `old` as current. So a full hash goes where that version copies it and takes no notice.
     pub fn name_target(&mut self, old: &Self) {
-        let full = self.replaced_mark.replace(old.mark()).filter(|it| *it != old.mark());
-        self.moved_from = full.map(|it| FULL_MARK_TAG << 32 | u64::from(u32::from_be_bytes(it)));
+        let full =
+            self.replaced_mark.replace(old.short_hash()).filter(|it| *it != old.short_hash());
+        self.moved_from = full.map(|it| FULL_HASH_TAG << 32 | u64::from(u32::from_be_bytes(it)));
     }
 
     /// Whether `moved_from` is free for a number.
     pub fn can_move(&self) -> bool {
-        self.moved_from.is_none_or(|it| it >> 32 != FULL_MARK_TAG)
+        self.moved_from.is_none_or(|it| it >> 32 != FULL_HASH_TAG)
     }
 
-    fn target_mark(&self) -> Option<Mark> {
+    fn target_hash(&self) -> Option<ShortHash> {
         let full = self.moved_from.filter(|_| !self.can_move());
         full.map(|it| (it as u32).to_be_bytes()).or(self.replaced_mark)
     }
 
     /// Tells it from another entry with its number.
-    pub fn mark(&self) -> Mark {
+    pub fn short_hash(&self) -> ShortHash {
         let hash =
             hashing::Label::EntryMark.hash(&[&self.keys[0].body()[..], self.title.as_bytes()]);
         *hash.first_chunk().expect("a hash has 32 bytes")
     }
 
     /// Tells it even from one with the same number, title and key, which corrects another entry.
-    pub(super) fn full_mark(&self) -> Mark {
-        self.mark_as_correction_of(self.corrected())
+    pub(super) fn full_hash(&self) -> ShortHash {
+        self.hash_as_correction_of(self.corrected())
     }
 
-    /// Whether a poster can have meant it by `mark`, even one that read it without its target's.
-    pub(super) fn answers_to(&self, mark: Mark) -> bool {
+    /// Whether a poster can have meant it by `short_hash`, even one that read it without its target's.
+    pub(super) fn answers_to(&self, short_hash: ShortHash) -> bool {
         let mut targets = [self.corrected(), self.replaces.map(Label::from)].into_iter();
-        mark == self.mark() || targets.any(|it| mark == self.mark_as_correction_of(it))
+        short_hash == self.short_hash()
+            || targets.any(|it| short_hash == self.hash_as_correction_of(it))
     }
 
-    fn mark_as_correction_of(&self, target: Option<Label>) -> Mark {
-        let hash = hashing::Label::EntryMark.hash(&[&encode(&(self.mark(), self.size, target))]);
+    fn hash_as_correction_of(&self, target: Option<Label>) -> ShortHash {
+        let hash =
+            hashing::Label::EntryMark.hash(&[&encode(&(self.short_hash(), self.size, target))]);
         *hash.first_chunk().expect("a hash has 32 bytes")
     }
 

@@ -13,7 +13,7 @@ use crate::hashing;
 /// How one entry stands in its story. Other entries are named by their places in the same list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Version {
-    /// It has a mark only if another entry has the same number.
+    /// It has a short hash only if another entry has the same number.
     pub label: Label,
     /// Its own latest correction, or else the version that has overtaken it.
     pub replaced_by: Option<usize>,
@@ -48,7 +48,7 @@ pub fn versions(entries: &[(u64, &Entry)]) -> Vec<Version> {
     let mut by_age = Vec::from_iter(0..count);
     by_age.sort_by_cached_key(|at| {
         let (number, entry) = entries[*at];
-        (entry.edition, number, entry.mark(), entry.full_mark())
+        (entry.edition, number, entry.short_hash(), entry.full_hash())
     });
     // An entry is as old as its first appearance, and is shown at its last.
     let (mut rank, mut shown) = (vec![usize::MAX; count], vec![0; count]);
@@ -146,7 +146,7 @@ fn meant_by(correction: &Entry, entries: &[(u64, &Entry)], moved: &[usize]) -> V
         let had_it = |at: &usize| entries[*at].1.has_left(label.number, entries[*at].0);
         meant.extend(moved.iter().copied().filter(had_it).filter(fits));
     }
-    // Version 0.6 left the mark out where it knew of a fork.
+    // Version 0.6 left the short hash out where it knew of a fork.
     let hints: [fn(&Entry, &Entry) -> bool; 3] = [
         |old, new| old.edition <= new.edition,
         |old, new| old.keys[0] == new.keys[0],

@@ -5,13 +5,13 @@ use shelf_format::feed::{Entry, Label, Version, versions};
 
 use crate::feeds::entry;
 
-/// An entry's number and title, and the number and title that it corrects. No title is no mark.
+/// An entry's number and title, and the number and title that it corrects. No title is no short hash.
 type Row = (u64, &'static str, Option<(u64, &'static str)>);
 
 /// `rows` are in the order of their release times.
 fn feed(rows: &[Row]) -> Vec<(u64, Entry)> {
     let make = |(release_time, &(number, title, old)): (u64, &Row)| {
-        let replaced_mark = old.filter(|it| !it.1.is_empty()).map(|it| entry(it.1, 1).mark());
+        let replaced_mark = old.filter(|it| !it.1.is_empty()).map(|it| entry(it.1, 1).short_hash());
         (
             number,
             Entry {
@@ -99,7 +99,7 @@ fn a_correction_that_may_mean_two_versions_of_one_story_is_of_that_story() {
     assert_eq!(standing(feed(&rows)), ["Final"]);
 }
 
-/// Few titles and numbers, so that many are shared. A correction has no mark, or either kind.
+/// Few titles and numbers, so that many are shared. A correction has no short hash, or either kind.
 fn tangled_feed() -> impl Strategy<Value = Vec<(u64, Entry)>> {
     let row = (0..2u64, "[a-c]", 1..9u64, 0..4, 0..99usize);
     prop::collection::vec(row, 1..12).prop_map(|rows| {
@@ -112,7 +112,7 @@ fn tangled_feed() -> impl Strategy<Value = Vec<(u64, Entry)>> {
                 new.replaces = Some(all[at].0);
                 new.replaced_mark = match kind {
                     1 => None,
-                    2 => Some(all[at].1.mark()),
+                    2 => Some(all[at].1.short_hash()),
                     _ => versions_of(&all)[at].label.mark,
                 };
             }
@@ -154,8 +154,8 @@ proptest! {
     fn the_correction_that_is_advised_becomes_current_and_withdraws_no_other_story(feed in tangled_feed()) {
         let all = versions_of(&feed);
         for (at, version) in all.iter().enumerate() {
-            let Label { number, mark } = all[version.last_sure.unwrap_or(version.current)].label;
-            let after = with(&feed, Entry { replaces: Some(number), replaced_mark: mark, ..entry("New", 1) });
+            let Label { number, mark: short_hash } = all[version.last_sure.unwrap_or(version.current)].label;
+            let after = with(&feed, Entry { replaces: Some(number), replaced_mark: short_hash, ..entry("New", 1) });
             prop_assert_eq!(after[at].current, all.len());
             for (old, new) in all.iter().zip(after).filter(|it| it.0.replaced_by.is_none()) {
                 let is_meant = version.last_sure.is_none() && old.current == version.current;

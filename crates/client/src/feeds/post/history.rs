@@ -126,7 +126,7 @@ impl History {
         for (number, entry) in (first..).zip(entries) {
             let known = self.at(number).find(|(_, it)| it.is_same(entry)).map(|(at, _)| at);
             if let Some(at) = known {
-                self.entries[at].1.take_mark_from(entry);
+                self.entries[at].1.take_target_hash_from(entry);
             } else {
                 let place = self.entries.partition_point(|it| it.0 <= number);
                 self.entries.insert(place, (number, entry.clone()));

@@ -179,7 +179,7 @@ fn a_correction_marks_no_other_entry_that_has_the_same_number() {
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
-        let replaced_mark = Some(entry("There").mark());
+        let replaced_mark = Some(entry("There").short_hash());
         let entries = [entry("Here"), Entry { replaces: Some(1), replaced_mark, ..entry("Right") }];
         let page = Page::after("Lantern", &Pointer::default(), None, &entries);
         let keys = reporter.client.publish_bytes("", page.encode().into()).await.unwrap().into();
@@ -199,7 +199,7 @@ fn two_entries_with_one_number_are_each_marked_by_their_own_correction() {
         let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1);
         let of = |old, new| Entry {
             replaces: Some(1),
-            replaced_mark: Some(entry(old).mark()),
+            replaced_mark: Some(entry(old).short_hash()),
             ..entry(new)
         };
         let entries =

@@ -454,7 +454,7 @@ fn entries_that_differ_only_in_what_they_correct_are_corrected_one_at_a_time() {
         let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
         let of = |number, old, new| Entry {
             replaces: Some(number),
-            replaced_mark: Some(entry(old).mark()),
+            replaced_mark: Some(entry(old).short_hash()),
             ..entry(new)
         };
         let mut branches = Vec::new();
@@ -495,9 +495,12 @@ fn entries_that_differ_only_in_what_they_correct_are_corrected_one_at_a_time() {
         let standing = stories.iter().filter(|it| it.replaced_by.is_none());
         assert_eq!(Vec::from_iter(standing.map(|it| it.title.as_str())), ["Back", "Unclear"]);
 
-        // B2040. Version 0.6 goes by these fields, and knows no full marks.
+        // B2040. Version 0.6 goes by these fields, and knows no full hashes.
         let (number, stored) = reporter.feeds.own_entries(&feed).await.unwrap().pop().unwrap();
-        assert_eq!((stored.replaces, stored.replaced_mark), (Some(2), Some(entry("Fix").mark())));
+        assert_eq!(
+            (stored.replaces, stored.replaced_mark),
+            (Some(2), Some(entry("Fix").short_hash()))
+        );
         assert!(stored.moved_from.is_none_or(|from| from >= number));
     });
 }
@@ -510,7 +513,7 @@ fn a_repeat_is_not_called_current_while_a_page_with_lower_numbers_is_lost() {
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
-        let replaced_mark = Some(entry("Wrong").mark());
+        let replaced_mark = Some(entry("Wrong").short_hash());
         let corrected =
             [entry("Wrong"), Entry { replaces: Some(1), replaced_mark, ..entry("Right") }];
         let short = branch(&reporter, &corrected).await;
@@ -524,7 +527,7 @@ fn a_repeat_is_not_called_current_while_a_page_with_lower_numbers_is_lost() {
     });
 }
 
-/// B1842. Version 0.6 stored one correction with and without its target's mark, and a third branch
+/// B1842. Version 0.6 stored one correction with and without its target's short hash, and a third branch
 /// has its text as a new story. The reporter corrects it while only one of the two can be seen.
 #[test]
 fn a_correction_finds_its_entry_whichever_stored_form_of_that_is_read_first() {
@@ -535,7 +538,7 @@ fn a_correction_finds_its_entry_whichever_stored_form_of_that_is_read_first() {
                 (User::reporter(&cluster, Lane::Desk).await, ByHand::new(&cluster, &feed));
             let key = reporter.publish(&world, 1000).await;
             let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
-            let forms = [None, Some(entry("Bank").mark())].map(|replaced_mark| Entry {
+            let forms = [None, Some(entry("Bank").short_hash())].map(|replaced_mark| Entry {
                 replaces: Some(1),
                 replaced_mark,
                 ..entry("Fix")

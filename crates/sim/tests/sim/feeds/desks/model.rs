@@ -46,7 +46,7 @@ pub struct Row {
 pub enum Event {
     Post {
         command: Command,
-        /// The number that it corrects, if it gave no mark.
+        /// The number that it corrects, if it gave no short hash.
         bare: Option<u64>,
         are_pages_hidden: bool,
         /// It has been told nothing before.

@@ -130,8 +130,9 @@ impl Play {
         self.posts[command].copies += usize::from(self.rng.random_ratio(1, 5));
         if self.post(command).await == Answer::Shared {
             let title = self.posts[target.unwrap().command].title.clone();
-            let mark = Some(Entry::new(title, self.key.clone().into(), 0).mark());
-            self.posts[command].replaces = target.map(|it| Label { number: it.number, mark });
+            let short_hash = Some(Entry::new(title, self.key.clone().into(), 0).short_hash());
+            self.posts[command].replaces =
+                target.map(|it| Label { number: it.number, mark: short_hash });
             self.post(command).await;
         }
     }
