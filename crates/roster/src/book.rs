@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use shelf_format::signing::Signature;
 
 use crate::{
-    BadUpdate, Delta, Hash, Mark, Network, PASSES_MAX, Reason, Row, Seal, Shelf, Snapshot, Subject,
-    Table, Vote,
+    BadUpdate, Delta, Hash, Network, PASSES_MAX, Reason, Row, Seal, Shelf, Snapshot, Subject,
+    Table, TableName, Vote,
     identity::{Identity, ServerId},
     snapshot::Proof,
 };
@@ -38,7 +38,7 @@ pub enum Entry {
 pub struct Stance {
     pub observed: Vec<Vote>,
     /// Its signature on its table.
-    pub signed: Option<(Mark, Signature)>,
+    pub signed: Option<(TableName, Signature)>,
     /// Of the snapshots that it holds.
     pub seals: Vec<Seal>,
     /// Whether it lacks the table that the last council handed over.
@@ -62,11 +62,11 @@ pub struct Book {
     /// can complete such a one, so the stewards vote for what is in force again, a version higher.
     contested: BTreeSet<Row>,
     /// The tables that our signatures on the next amendment name.
-    named: Vec<(Mark, Arc<Table>)>,
+    named: Vec<(TableName, Arc<Table>)>,
     /// The snapshots together.
     settled: Arc<Table>,
     table: Arc<Table>,
-    mark: Option<Mark>,
+    name: Option<TableName>,
     unsaved: Vec<Entry>,
 }
 
@@ -77,7 +77,7 @@ impl Book {
         network: Arc<Network>,
         saved: impl IntoIterator<Item = &'a Entry>,
     ) -> Self {
-        let (snapshots, carried, certificates, votes, stances, settled, table, mark, unsaved) =
+        let (snapshots, carried, certificates, votes, stances, settled, table, name, unsaved) =
             Default::default();
         let mut book = Self {
             shelf,
@@ -91,7 +91,7 @@ impl Book {
             named: Vec::new(),
             settled,
             table,
-            mark,
+            name,
             unsaved,
         };
         for entry in saved {
@@ -126,15 +126,15 @@ impl Book {
     }
 
     pub fn hash(&mut self) -> Hash {
-        self.mark().hash
+        self.table_name().hash
     }
 
     /// Keeps the table as it is now, since an amendment that names it may win after it has grown.
     pub fn keep_for_handover(&mut self) {
-        let mark = self.mark();
-        if self.named.last().is_none_or(|it| it.0 != mark) {
+        let name = self.table_name();
+        if self.named.last().is_none_or(|it| it.0 != name) {
             self.named.drain(..self.named.len().saturating_sub(NAMED_MAX - 1));
-            self.named.push((mark, self.table.clone()));
+            self.named.push((name, self.table.clone()));
         }
     }
 
@@ -193,10 +193,10 @@ impl Book {
         if self.is_waiting()
             && let Some(amendment) = network.chain.amendments.last()
             && let Some(hashes) = network.handover()
-            && let Some((mark, table)) = self.table_with(hashes[self.shelf as usize])
+            && let Some((name, table)) = self.table_with(hashes[self.shelf as usize])
         {
-            let mark = Mark { council: network.amendments() - 1, is_handover: true, ..mark };
-            let seal = Seal { mark, proof: Proof::Handover(amendment.clone()) };
+            let name = TableName { council: network.amendments() - 1, is_handover: true, ..name };
+            let seal = Seal { mark: name, proof: Proof::Handover(amendment.clone()) };
             self.put_snapshot(Snapshot::new(seal, table, self.snapshots.last(), &BTreeMap::new()));
         }
         if is_amended {
@@ -252,17 +252,17 @@ impl Book {
         Ok(())
     }
 
-    /// Whether the snapshot with this mark may hold anything for us. Former stewards' keys may have
+    /// Whether the snapshot with this name may hold anything for us. Former stewards' keys may have
     /// been stolen since, so theirs count only while there is nothing better.
-    pub fn wants(&self, mark: &Mark) -> bool {
-        let is_present = mark.council + usize::from(mark.is_handover) == self.network.amendments();
+    pub fn wants(&self, name: &TableName) -> bool {
+        let is_present = name.council + usize::from(name.is_handover) == self.network.amendments();
         let is_handed =
-            self.network.handover().is_some_and(|it| it[self.shelf as usize] == mark.hash);
+            self.network.handover().is_some_and(|it| it[self.shelf as usize] == name.hash);
         (is_present || self.is_waiting() && (is_handed || self.is_seated()))
             && self
                 .snapshots
                 .iter()
-                .all(|it| it.seal.mark != *mark && it.seal.mark.era() <= mark.era())
+                .all(|it| it.seal.mark != *name && it.seal.mark.era() <= name.era())
     }
 
     /// Notes where the steward in `slot` stands, or that it cannot be heard.
@@ -281,24 +281,24 @@ impl Book {
             });
         }
         if stance.signed != old.signed {
-            stance.signed.take_if(|(mark, it)| !mark.is_signed(shelf, network, &steward.id, it));
+            stance.signed.take_if(|(name, it)| !name.is_signed(shelf, network, &steward.id, it));
         }
         let rows = Vec::from_iter(stance.observed.iter().map(|it| it.row.clone()));
         let seals = std::mem::take(&mut stance.seals);
         self.stances.insert(slot, stance);
         rows.iter().for_each(|row| self.certify(row));
-        let mark = self.mark();
+        let name = self.table_name();
         let signers = self
             .stances
             .iter()
-            .filter_map(|(slot, it)| Some((*slot, it.signed.filter(|it| it.0 == mark)?.1)));
+            .filter_map(|(slot, it)| Some((*slot, it.signed.filter(|it| it.0 == name)?.1)));
         let signatures = Vec::from_iter(signers);
-        if signatures.len() >= self.network.majority() && self.wants(&mark) {
-            self.seal_table(Seal { mark, proof: Proof::Signatures(signatures) });
+        if signatures.len() >= self.network.majority() && self.wants(&name) {
+            self.seal_table(Seal { mark: name, proof: Proof::Signatures(signatures) });
         }
         // Nearly always its snapshot is of our own table, and nothing need be fetched.
         let fits = |it: &Seal| {
-            (it.mark.height, it.mark.hash) == (mark.height, mark.hash) && self.wants(&it.mark)
+            (it.mark.height, it.mark.hash) == (name.height, name.hash) && self.wants(&it.mark)
         };
         if let Some(seal) =
             seals.into_iter().find(fits).filter(|it| it.is_genuine(self.shelf, &self.network))
@@ -324,15 +324,15 @@ impl Book {
         if self.is_waiting() && self.is_seated() {
             self.review();
         }
-        let mark = self.mark();
+        let name = self.table_name();
         let is_displaced = |row: &Row| {
             self.table
                 .get(&row.fact.subject())
                 .is_some_and(|it| it.version == row.version && it != row)
         };
         let may_sign = may_sign && !self.contested.iter().any(is_displaced);
-        if may_sign && self.is_seated() && signed.is_none_or(|it| it.0 != mark) {
-            signed = Some((mark, mark.sign(self.shelf, &self.network, me)));
+        if may_sign && self.is_seated() && signed.is_none_or(|it| it.0 != name) {
+            signed = Some((name, name.sign(self.shelf, &self.network, me)));
             self.hear(slot, Some(Stance { signed, ..stance.clone() }));
         }
         stance.seals = self.snapshots.iter().map(|it| it.seal.clone()).collect();
@@ -352,8 +352,8 @@ impl Book {
         in_force.is_some()
     }
 
-    fn table_with(&mut self, hash: Hash) -> Option<(Mark, Arc<Table>)> {
-        let now = (self.mark(), self.table.clone());
+    fn table_with(&mut self, hash: Hash) -> Option<(TableName, Arc<Table>)> {
+        let now = (self.table_name(), self.table.clone());
         let sealed = self.snapshots.iter().map(|it| (it.seal.mark, it.table.clone()));
         sealed.chain(self.named.iter().cloned()).chain([now]).find(|it| it.0.hash == hash)
     }
@@ -364,9 +364,12 @@ impl Book {
             && self.snapshots.last().is_none_or(|it| council(it) < self.network.amendments())
     }
 
-    fn mark(&mut self) -> Mark {
+    fn table_name(&mut self) -> TableName {
         let council = self.network.amendments();
-        Mark { council, ..*self.mark.get_or_insert_with(|| Mark::of(&self.table, council)) }
+        TableName {
+            council,
+            ..*self.name.get_or_insert_with(|| TableName::of(&self.table, council))
+        }
     }
 
     fn is_certificate(&self, votes: &[Vote]) -> bool {
@@ -401,7 +404,7 @@ impl Book {
         Arc::make_mut(&mut self.table).extend([row]);
         self.unsaved.push(Entry::Certificate(votes.clone()));
         self.certificates.insert(subject, votes);
-        self.mark = None;
+        self.name = None;
     }
 
     fn seal_table(&mut self, seal: Seal) {
@@ -436,7 +439,7 @@ impl Book {
         let mut tables = self.snapshots.iter().map(|it| &it.table).chain(&self.carried);
         self.settled = tables.next().cloned().unwrap_or_default();
         tables.for_each(|it| Arc::make_mut(&mut self.settled).extend(it.rows().cloned()));
-        (self.table, self.mark) = (self.settled.clone(), None);
+        (self.table, self.name) = (self.settled.clone(), None);
         for (subject, votes) in std::mem::take(&mut self.certificates) {
             // A waiting book keeps the last council's, which may be in the table that it handed over.
             if !self.settled.has(&votes[0].row)

@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    Amendment, BadUpdate, Delta, List, Mark, Network, Shelf, SignedList, Snapshot, Table, Tag,
+    Amendment, BadUpdate, Delta, List, Network, Shelf, SignedList, Snapshot, Table, TableName, Tag,
     Update, Versions, legacy, update::News,
 };
 
@@ -105,7 +105,7 @@ impl Known {
         let fitting = self.lists().filter(|it| !self.misfits.contains(&Some(it.steward)));
         Versions {
             amendments: self.network.amendments(),
-            snapshot: self.mark(),
+            snapshot: self.table_name(),
             wants_whole: self.misfits.contains(&None),
             lists: fitting.map(|it| (it.steward, it.list.version)).collect(),
             old_lists: self.old_lists().map(|it| (it.steward, it.version())).collect(),
@@ -134,13 +134,13 @@ impl Known {
 
     /// The height from which a node with `theirs` needs our snapshot, if it does.
     pub fn base_for(&self, theirs: &Versions) -> Option<u64> {
-        let ours = self.mark()?;
+        let ours = self.table_name()?;
         match theirs.snapshot {
             Some(theirs) if theirs == ours => None,
             // Each side must hold both, so that they reach a steward.
             Some(theirs) if self.rival().is_some_and(|it| it.seal.mark == theirs) => Some(0),
             Some(theirs) if theirs > ours => None,
-            Some(mark) if !theirs.wants_whole => Some(mark.height),
+            Some(name) if !theirs.wants_whole => Some(name.height),
             _ => Some(0),
         }
     }
@@ -148,7 +148,7 @@ impl Known {
     /// Whether the encoded update that begins with `start` is known to hold nothing new.
     pub fn has_update(&self, start: &[u8]) -> bool {
         match (postcard::take_from_bytes(start), postcard::take_from_bytes(start)) {
-            (Ok(((0u8, mark), _)), _) => Some(mark) <= self.mark(),
+            (Ok(((0u8, name), _)), _) => Some(name) <= self.table_name(),
             (_, Ok(((1u8, slot, version), _))) => self.version_of(slot) >= Some(version),
             _ => false,
         }
@@ -225,7 +225,7 @@ impl Known {
         let mut network = Network::clone(&given.network);
         if network.extends(&self.network) {
             // The file's snapshot is taken while its signers are the stewards.
-            let signers = given.mark().map_or(0, |it| it.council);
+            let signers = given.table_name().map_or(0, |it| it.council);
             let _ = self.extend_chain(0, network.chain.amendments[..signers].to_vec());
         } else {
             network.stewards.clone_from(&self.network.stewards);
@@ -263,7 +263,7 @@ impl Known {
         Duration::from_secs(times.into_iter().nth_back(self.network.majority() - 1).unwrap_or(0))
     }
 
-    fn mark(&self) -> Option<Mark> {
+    fn table_name(&self) -> Option<TableName> {
         self.snapshot().map(|it| it.seal.mark)
     }
 
@@ -277,29 +277,29 @@ impl Known {
     }
 
     fn take_delta(&mut self, delta: &Delta) -> Result<bool, BadUpdate> {
-        let mark = delta.seal.mark;
-        match self.mark() {
-            Some(own) if mark == own => return Ok(false),
-            Some(own) if mark < own && (delta.base > 0 || mark.council < own.council) => {
+        let name = delta.seal.mark;
+        match self.table_name() {
+            Some(own) if name == own => return Ok(false),
+            Some(own) if name < own && (delta.base > 0 || name.council < own.council) => {
                 return Err(BadUpdate::Stale);
             }
-            _ if self.rival().is_some_and(|it| it.seal.mark == mark) => {
+            _ if self.rival().is_some_and(|it| it.seal.mark == name) => {
                 return Err(BadUpdate::Rival);
             }
             _ => {}
         }
         self.check_seal(delta)?;
         // Former stewards' keys may have been stolen since. What they handed over is safe.
-        if mark.council < self.network.amendments()
-            && self.network.handover().is_none_or(|it| it[Shelf::Roster as usize] != mark.hash)
+        if name.council < self.network.amendments()
+            && self.network.handover().is_none_or(|it| it[Shelf::Roster as usize] != name.hash)
         {
             return Err(BadUpdate::Former);
         }
         let new = delta.applied_to(self.snapshot())?;
         let has_servers = |table: &Table| table.listings().next().is_some();
-        let follows = match self.mark() {
+        let follows = match self.table_name() {
             // A later council starts from all that the last one's honest members had signed.
-            Some(own) => mark.council > own.council || new.table.includes(&self.table),
+            Some(own) => name.council > own.council || new.table.includes(&self.table),
             // Stewards who have all lost the old lists must not empty the roster.
             None => has_servers(&new.table) || !has_servers(&self.table),
         };

@@ -36,7 +36,7 @@ pub use member::{
     Standing, are_rates_sound,
 };
 pub use network::{BadNetwork, CAPACITY_USUAL, FILE_VERSION, Network, STEWARDS_MAX};
-pub use snapshot::{Delta, Mark, Seal, Snapshot};
+pub use snapshot::{Delta, Seal, Snapshot, TableName};
 pub use succession::{Backing, Bound, Poll};
 pub use table::{
     Fact, Grant, Hash, Listing, PASSES_MAX, Row, SERVERS_MAX, Shelf, Subject, Table, TokenKeys,

@@ -19,7 +19,7 @@ const LABEL: &str = "lanternshelf 6 snapshot";
 
 /// Names a snapshot. A later one is greater, unless the two are rivals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
+pub struct TableName {
     /// How many amendments came before its signers.
     pub council: usize,
     /// Whether it is the table that they left to their successors, which is not in force.
@@ -28,10 +28,10 @@ pub struct Mark {
     pub hash: Hash,
 }
 
-/// A mark, with the proof that a majority signed it.
+/// A table's name, with the proof that a majority signed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
-    pub mark: Mark,
+    pub mark: TableName,
     pub(crate) proof: Proof,
 }
 
@@ -62,7 +62,7 @@ pub struct Delta {
     pub(crate) rows: Bytes,
 }
 
-impl Mark {
+impl TableName {
     pub(crate) fn of(table: &Table, council: usize) -> Self {
         Self { council, is_handover: false, height: table.height(), hash: table.hash() }
     }
@@ -90,18 +90,18 @@ impl Mark {
 impl Seal {
     /// Whether a majority of the council that it names signed it.
     pub fn is_genuine(&self, shelf: Shelf, network: &Network) -> bool {
-        let Self { mark, proof } = self;
+        let Self { mark: name, proof } = self;
         match proof {
             Proof::Signatures(signatures) => {
                 let is_signed =
-                    |by: &_, signature: &_| mark.is_signed(shelf, network, by, signature);
-                !mark.is_handover && network.is_majority(mark.council, signatures, is_signed)
+                    |by: &_, signature: &_| name.is_signed(shelf, network, by, signature);
+                !name.is_handover && network.is_majority(name.council, signatures, is_signed)
             }
             Proof::Handover(amendment) => {
-                mark.is_handover
-                    && amendment.tables.is_some_and(|it| it[shelf as usize] == mark.hash)
-                    && network.council(mark.council.saturating_add(1)) == Some(&amendment.stewards)
-                    && network.has_passed(mark.council, amendment)
+                name.is_handover
+                    && amendment.tables.is_some_and(|it| it[shelf as usize] == name.hash)
+                    && network.council(name.council.saturating_add(1)) == Some(&amendment.stewards)
+                    && network.has_passed(name.council, amendment)
             }
         }
     }
@@ -114,13 +114,13 @@ impl Snapshot {
         network: &Network,
         stewards: impl IntoIterator<Item = &'a Identity>,
     ) -> Self {
-        let mark = Mark::of(&table, network.amendments());
+        let name = TableName::of(&table, network.amendments());
         let sign = |steward| {
             let slot = network.steward(&ServerId::of(steward))?;
-            Some((slot as u8, mark.sign(Shelf::Roster, network, steward)))
+            Some((slot as u8, name.sign(Shelf::Roster, network, steward)))
         };
         let signatures = BTreeMap::from_iter(stewards.into_iter().filter_map(sign));
-        let seal = Seal { mark, proof: Proof::Signatures(Vec::from_iter(signatures)) };
+        let seal = Seal { mark: name, proof: Proof::Signatures(Vec::from_iter(signatures)) };
         Self::new(seal, Arc::new(table), None, &BTreeMap::new())
     }
 
@@ -165,7 +165,7 @@ impl Snapshot {
 impl Delta {
     /// The snapshot that it makes of `last`. The seal is not checked.
     pub fn applied_to(&self, last: Option<&Snapshot>) -> Result<Snapshot, BadUpdate> {
-        let mark = self.seal.mark;
+        let name = self.seal.mark;
         let mut table = match last {
             _ if self.base == 0 => Table::default(),
             Some(last) if last.seal.mark.height >= self.base => Table::clone(&last.table),
@@ -174,10 +174,10 @@ impl Delta {
         let rows: Vec<(u64, Row)> = wire::decode(&self.rows).map_err(|_| BadUpdate::Damaged)?;
         let mut hints = BTreeMap::new();
         for (age, row) in rows {
-            hints.insert(row.fact.subject(), mark.height.saturating_sub(age));
+            hints.insert(row.fact.subject(), name.height.saturating_sub(age));
             table.0.insert(row.fact.subject(), row);
         }
-        if (table.height(), table.hash()) != (mark.height, mark.hash) {
+        if (table.height(), table.hash()) != (name.height, name.hash) {
             return Err(BadUpdate::Damaged);
         }
         Ok(Snapshot::new(self.seal.clone(), Arc::new(table), last, &hints))

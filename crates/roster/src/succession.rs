@@ -56,7 +56,7 @@ impl Backing {
     /// It has made no pledge in this round or any later one.
     fn free_since(&self) -> u64 {
         let since =
-            |(round, _, mark): (u64, _, _)| round.saturating_add((mark != NO_PLEDGE).into());
+            |(round, _, pledge): (u64, _, _)| round.saturating_add((pledge != NO_PLEDGE).into());
         self.signed.map_or(self.round, since)
     }
 
@@ -179,8 +179,8 @@ impl<'a> Poll<'a> {
 
     /// It goes by the others' votes, since a restored steward may have forgotten its signature.
     fn cannot_have_signed(&self, own: &Backing) -> bool {
-        own.pledge().is_some_and(|(round, _, mark)| {
-            mark == PLEDGE && !self.is_majority(|it| it.may_have_pledged_in(round, &own.stewards))
+        own.pledge().is_some_and(|(round, _, pledge)| {
+            pledge == PLEDGE && !self.is_majority(|it| it.may_have_pledged_in(round, &own.stewards))
         })
     }
 
@@ -222,8 +222,8 @@ impl<'a> Poll<'a> {
         };
         if pledged.is_none() && level >= self.network.majority() {
             let may_have_signed = own.is_pledged() && !self.cannot_have_signed(&own);
-            let mark = if may_have_signed { RENEWED_PLEDGE } else { PLEDGE };
-            own.signed = Some((own.round, tables, mark));
+            let pledge = if may_have_signed { RENEWED_PLEDGE } else { PLEDGE };
+            own.signed = Some((own.round, tables, pledge));
         } else if pledged.is_some_and(is_signature_due) {
             let signature = self.network.sign_amendment(identity, &own.stewards, own.round, tables);
             own.signed = Some((own.round, tables, signature));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, Delta, Mark, legacy, list::Amended, wire};
+use crate::{Amendment, Delta, TableName, legacy, list::Amended, wire};
 
 /// No encoded [`Update`] is longer, even one that holds a whole table of the largest size.
 pub const UPDATE_BYTES_MAX: usize = 2 << 20;
@@ -13,7 +13,7 @@ pub const UPDATE_BYTES_MAX: usize = 2 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     pub amendments: usize,
-    pub snapshot: Option<Mark>,
+    pub snapshot: Option<TableName>,
     /// The last difference did not fit its table.
     pub(crate) wants_whole: bool,
     /// By slot.

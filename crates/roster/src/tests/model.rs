@@ -125,8 +125,8 @@ impl Checker {
                 self.rows[row].clone(),
             )
         };
-        let sign = |seed: u8, mark: Mark| {
-            (mark, mark.sign(SHELF, &network, &self.keys[usize::from(seed)]))
+        let sign = |seed: u8, table: TableName| {
+            (table, table.sign(SHELF, &network, &self.keys[usize::from(seed)]))
         };
         let liar = self.scenario.liar.unwrap_or(0);
         match step {
@@ -174,13 +174,13 @@ impl Checker {
                     (book.take(Entry::Snapshot(alone.clone())), party.known.apply(alone.into()));
             }
             Step::Leak => {
-                if let Some((mark, theirs)) = from.stance.signed {
+                if let Some((table, theirs)) = from.stance.signed {
                     let proof = Proof::Signatures(vec![
                         (from.seed.unwrap(), theirs),
-                        (liar, sign(liar, mark).1),
+                        (liar, sign(liar, table).1),
                     ]);
                     let leaked = Snapshot::new(
-                        Seal { mark, proof },
+                        Seal { mark: table, proof },
                         from.book.table().clone(),
                         None,
                         &Default::default(),

@@ -72,7 +72,7 @@ pub(super) struct Page {
     /// The slots that it has on another steward's word alone. Always `Some`, which keeps 0.7's bytes.
     pub copied: Option<BTreeSet<(Key, Mark)>>,
     /// Its newest snapshot of the grants.
-    pub grants: Option<roster::Mark>,
+    pub grants: Option<roster::TableName>,
     /// Those that are not in force, on the first page.
     pub old_stops: Vec<(PassKey, OldStop)>,
 }
@@ -140,7 +140,7 @@ impl Mint {
         }
     }
 
-    pub(super) fn newest_grants(&self) -> Option<roster::Mark> {
+    pub(super) fn newest_grants(&self) -> Option<roster::TableName> {
         self.desk.book(Shelf::Grants, |book| book.snapshots().iter().map(|it| it.seal().mark).max())
     }
 

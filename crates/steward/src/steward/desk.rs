@@ -15,7 +15,9 @@ use shelf_net::{
     host::Host,
     identity::{Identity, ServerId},
     records::{Saved, State},
-    roster::{Book, Directory, Entry, Hash, Mark, Poll, Reason, Row, Shelf, Stance, Table, Vote},
+    roster::{
+        Book, Directory, Entry, Hash, Poll, Reason, Row, Shelf, Stance, Table, TableName, Vote,
+    },
 };
 use tokio::{
     sync::watch,
@@ -66,7 +68,7 @@ pub(super) struct Pen {
     /// When the journal last could not be written.
     pub failed_at: Option<Instant>,
     /// The directory's snapshots that the book has been offered.
-    offered: BTreeSet<Mark>,
+    offered: BTreeSet<TableName>,
 }
 
 pub struct Desk {
@@ -280,7 +282,7 @@ impl Desk {
         roster.follow(known.network(), carried);
         grants.follow(known.network(), None);
         let snapshots = || known.snapshot().into_iter().chain(known.rival());
-        pen.offered.retain(|mark| snapshots().any(|it| it.seal().mark == *mark));
+        pen.offered.retain(|name| snapshots().any(|it| it.seal().mark == *name));
         for snapshot in snapshots() {
             if roster.wants(&snapshot.seal().mark) && pen.offered.insert(snapshot.seal().mark) {
                 let _ = roster.take(Entry::Snapshot(snapshot.since(0)));

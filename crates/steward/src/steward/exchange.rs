@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Pool,
     identity::{Contact, ServerId},
-    roster::{BadUpdate, Delta, Entry, Mark, Poll, Shelf, Stance},
+    roster::{BadUpdate, Delta, Entry, Poll, Shelf, Stance, TableName},
     rpc::{Call, Peers, Router},
 };
 use tokio::{
@@ -63,7 +63,7 @@ pub struct Page {
 #[derive(Serialize, Deserialize)]
 struct FetchSnapshot {
     shelf: Shelf,
-    mark: Mark,
+    mark: TableName,
     base: u64,
 }
 
@@ -88,7 +88,7 @@ struct Reading {
     cursor: Cursor,
     told: u64,
     /// Its snapshots that we need not fetch again.
-    fetched: BTreeSet<Mark>,
+    fetched: BTreeSet<TableName>,
 }
 
 impl Desk {
@@ -96,13 +96,13 @@ impl Desk {
         let desk = self.clone();
         router.route::<ReadJournal>(move |peer, ask| desk.clone().page(peer, ask));
         let desk = self.clone();
-        router.route::<FetchSnapshot>(move |peer, FetchSnapshot { shelf, mark, base }| {
+        router.route::<FetchSnapshot>(move |peer, FetchSnapshot { shelf, mark: name, base }| {
             let desk = desk.clone();
             async move {
                 desk.may_read(&peer).then_some(())?;
                 let _saved = desk.pen.lock().await;
                 desk.book(shelf, |book| {
-                    Some(book.snapshots().iter().find(|it| it.seal().mark == mark)?.since(base))
+                    Some(book.snapshots().iter().find(|it| it.seal().mark == name)?.since(base))
                 })
             }
         });
@@ -252,7 +252,7 @@ impl Desk {
                 .take(SEALS_MAX)
                 .map(move |it| (shelf, it.mark))
         };
-        let marks = Vec::from_iter(Shelf::ALL.into_iter().flat_map(seals));
+        let names = Vec::from_iter(Shelf::ALL.into_iter().flat_map(seals));
         let mut pen = self.pen.lock().await;
         self.follow_directory(&mut pen);
         self.take(page.entries).await;
@@ -262,16 +262,16 @@ impl Desk {
         self.settle(&mut pen).await.ok()?;
         drop(pen);
         reading.cursor = page.next;
-        reading.fetched.retain(|mark| marks.iter().any(|it| it.1 == *mark));
-        for (shelf, mark) in marks {
-            if !self.book(shelf, |book| book.wants(&mark)) || reading.fetched.contains(&mark) {
+        reading.fetched.retain(|name| names.iter().any(|it| it.1 == *name));
+        for (shelf, name) in names {
+            if !self.book(shelf, |book| book.wants(&name)) || reading.fetched.contains(&name) {
                 continue;
             }
             let own =
                 self.book(shelf, |book| book.snapshots().last().map(|it| it.seal().mark.height));
             // A lower one is nearly always out of date, but only the whole shows if it is a rival.
-            for base in own.filter(|it| (1..mark.height).contains(it)).into_iter().chain([0]) {
-                let fetch = FetchSnapshot { shelf, mark, base };
+            for base in own.filter(|it| (1..name.height).contains(it)).into_iter().chain([0]) {
+                let fetch = FetchSnapshot { shelf, mark: name, base };
                 let Ok(Some(delta)) = peers.call(steward, &fetch, PATIENCE).await else { break };
                 let mut pen = self.pen.lock().await;
                 let outcome = self.book(shelf, |book| book.take(Entry::Snapshot(delta)));
@@ -283,7 +283,7 @@ impl Desk {
                     );
                 }
                 if outcome.is_ok() || base == 0 {
-                    reading.fetched.insert(mark);
+                    reading.fetched.insert(name);
                     break;
                 }
             }
