@@ -54,9 +54,9 @@ pub struct Book {
     /// What the lists from before 0.6 add up to, until there is a snapshot.
     carried: Option<Arc<Table>>,
     certificates: BTreeMap<Subject, Vec<Vote>>,
-    /// By slot. All are for rows that `table` does not have, as are the certificates for `settled`.
+    /// By signer. All are for rows that `table` does not have, as are the certificates for `settled`.
     votes: BTreeMap<u8, BTreeMap<Subject, Vote>>,
-    /// By slot, and checked. A steward that cannot be heard has none.
+    /// By signer, and checked. A steward that cannot be heard has none.
     stances: BTreeMap<u8, Stance>,
     /// Rows in force that another of the same version would replace. A vote that was taken back
     /// can complete such a one, so the stewards vote for what is in force again, a version higher.
@@ -138,15 +138,15 @@ impl Book {
         }
     }
 
-    /// The votes of the steward in `slot` that wait for a majority, other than those observed.
-    pub fn votes_of(&self, slot: u8) -> impl Iterator<Item = &Vote> {
-        let votes = self.votes.get(&slot).into_iter().flat_map(BTreeMap::values);
+    /// The votes of the steward numbered `signer` that wait for a majority, other than those observed.
+    pub fn votes_of(&self, signer: u8) -> impl Iterator<Item = &Vote> {
+        let votes = self.votes.get(&signer).into_iter().flat_map(BTreeMap::values);
         votes.filter(|it| it.reason != Reason::Withdrawn)
     }
 
-    /// Every steward's, by slot.
+    /// Every steward's, by signer.
     pub fn votes(&self) -> impl Iterator<Item = &Vote> {
-        self.votes.keys().flat_map(|slot| self.votes_of(*slot))
+        self.votes.keys().flat_map(|signer| self.votes_of(*signer))
     }
 
     /// The last that each steward has signed about `subject`, which may be a withdrawal.
@@ -265,10 +265,10 @@ impl Book {
                 .all(|it| it.seal.mark != *name && it.seal.mark.era() <= name.era())
     }
 
-    /// Notes where the steward in `slot` stands, or that it cannot be heard.
-    pub fn hear(&mut self, slot: u8, stance: Option<Stance>) {
-        let old = self.stances.remove(&slot).unwrap_or_default();
-        let Some((mut stance, steward)) = stance.zip(self.network.steward_in(slot.into())) else {
+    /// Notes where the steward numbered `signer` stands, or that it cannot be heard.
+    pub fn hear(&mut self, signer: u8, stance: Option<Stance>) {
+        let old = self.stances.remove(&signer).unwrap_or_default();
+        let Some((mut stance, steward)) = stance.zip(self.network.steward_in(signer.into())) else {
             return;
         };
         let (shelf, network) = (self.shelf, &self.network);
@@ -276,7 +276,7 @@ impl Book {
             stance.observed.truncate(OBSERVED_MAX);
             stance.observed.retain(|it| {
                 (it.steward, it.reason, it.row.fact.subject().shelf())
-                    == (slot, Reason::Observed, shelf)
+                    == (signer, Reason::Observed, shelf)
                     && (old.observed.contains(it) || it.is_genuine(network))
             });
         }
@@ -285,13 +285,13 @@ impl Book {
         }
         let rows = Vec::from_iter(stance.observed.iter().map(|it| it.row.clone()));
         let seals = std::mem::take(&mut stance.seals);
-        self.stances.insert(slot, stance);
+        self.stances.insert(signer, stance);
         rows.iter().for_each(|row| self.certify(row));
         let name = self.table_name();
         let signers = self
             .stances
             .iter()
-            .filter_map(|(slot, it)| Some((*slot, it.signed.filter(|it| it.0 == name)?.1)));
+            .filter_map(|(signer, it)| Some((*signer, it.signed.filter(|it| it.0 == name)?.1)));
         let signatures = Vec::from_iter(signers);
         if signatures.len() >= self.network.majority() && self.wants(&name) {
             self.seal_table(Seal { mark: name, proof: Proof::Signatures(signatures) });
@@ -310,17 +310,17 @@ impl Book {
     /// Our own stance, with these observed votes. A steward that has signed an amendment has named
     /// its last table there, so it `may_sign` no other.
     pub fn stand(&mut self, me: &Identity, mut observed: Vec<Vote>, may_sign: bool) -> Stance {
-        let Some(slot) = self.network.steward(&ServerId::of(me)).map(|it| it as u8) else {
+        let Some(signer) = self.network.steward(&ServerId::of(me)).map(|it| it as u8) else {
             return Stance::default();
         };
         self.contested.retain(|it| self.settled.get(&it.fact.subject()) == Some(it));
         let again = self.contested.iter().map(|it| Row::after(Some(it), it.fact.clone()));
         observed
             .extend(again.filter_map(|it| Vote::new(&self.network, me, 0, Reason::Observed, it)));
-        let mut signed = self.stances.get(&slot).and_then(|it| it.signed);
+        let mut signed = self.stances.get(&signer).and_then(|it| it.signed);
         let mut stance =
             Stance { observed, signed, seals: Vec::new(), is_waiting: self.is_waiting() };
-        self.hear(slot, Some(stance.clone()));
+        self.hear(signer, Some(stance.clone()));
         if self.is_waiting() && self.is_seated() {
             self.review();
         }
@@ -333,7 +333,7 @@ impl Book {
         let may_sign = may_sign && !self.contested.iter().any(is_displaced);
         if may_sign && self.is_seated() && signed.is_none_or(|it| it.0 != name) {
             signed = Some((name, name.sign(self.shelf, &self.network, me)));
-            self.hear(slot, Some(Stance { signed, ..stance.clone() }));
+            self.hear(signer, Some(Stance { signed, ..stance.clone() }));
         }
         stance.seals = self.snapshots.iter().map(|it| it.seal.clone()).collect();
         Stance { signed, ..stance }
@@ -450,11 +450,11 @@ impl Book {
                 self.certificates.insert(subject, votes);
             }
         }
-        self.votes.retain(|slot, votes| {
+        self.votes.retain(|signer, votes| {
             votes.retain(|subject, it| {
                 self.table.get(subject).is_none_or(|row| row.version < it.row.version)
             });
-            !self.network.is_former(usize::from(*slot))
+            !self.network.is_former(usize::from(*signer))
         });
         let rows = BTreeSet::from_iter(self.votes().map(|it| it.row.clone()));
         rows.iter().for_each(|row| self.certify(row));

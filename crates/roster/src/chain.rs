@@ -12,7 +12,7 @@ use crate::{
 /// Keeps a whole chain within one update.
 pub const AMENDMENTS_MAX: usize = 500;
 /// A list names its steward in one byte.
-const SLOTS_MAX: usize = 256;
+const SIGNERS_MAX: usize = 256;
 const LABEL: &str = "lanternshelf 2 amendment";
 
 /// A new set of stewards, signed by a majority of the set before it.
@@ -21,7 +21,7 @@ pub struct Amendment {
     pub(crate) stewards: Vec<Contact>,
     /// The round of the vote that it won.
     pub(crate) round: u64,
-    /// By the signers' slots, in rising order.
+    /// By signer, in rising order.
     pub(crate) signatures: Vec<(u8, Signature)>,
     /// The two tables that the next stewards start from. `None` in an amendment from before 0.6.
     pub(crate) tables: Option<[Hash; 2]>,
@@ -32,8 +32,8 @@ pub struct Amendment {
 pub struct Chain {
     pub(crate) founders: Vec<Contact>,
     pub(crate) amendments: Vec<Amendment>,
-    /// Everyone who has been a steward, in order of joining. An index here is a *slot*.
-    slots: Vec<ServerId>,
+    /// Everyone who has been a steward, in order of joining. An index here is a *signer*.
+    signers: Vec<ServerId>,
 }
 
 impl Amendment {
@@ -66,23 +66,23 @@ impl Network {
         [self.founders()].into_iter().chain(later)
     }
 
-    /// The slot of a present steward: a small number that is that steward's alone, for ever.
+    /// A present steward's number as a signer. It is small, and that steward's alone, for ever.
     pub fn steward(&self, id: &ServerId) -> Option<usize> {
         let index = self.stewards.iter().position(|steward| steward.id == *id)?;
-        Some(self.chain.slots.iter().position(|slot| slot == id).unwrap_or(index))
+        Some(self.chain.signers.iter().position(|it| it == id).unwrap_or(index))
     }
 
-    /// The steward in this slot, unless it has been removed.
-    pub fn steward_in(&self, slot: usize) -> Option<&Contact> {
-        match self.chain.slots.get(slot) {
+    /// The steward with this number, unless it has been removed.
+    pub fn steward_in(&self, signer: usize) -> Option<&Contact> {
+        match self.chain.signers.get(signer) {
             Some(id) => self.stewards.iter().find(|steward| steward.id == *id),
-            None => self.stewards.get(slot),
+            None => self.stewards.get(signer),
         }
     }
 
     /// The stewards that have been removed.
     pub fn former_stewards(&self) -> impl Iterator<Item = &ServerId> {
-        self.chain.slots.iter().filter(|id| self.steward(id).is_none())
+        self.chain.signers.iter().filter(|id| self.steward(id).is_none())
     }
 
     /// The stewards after this many amendments.
@@ -103,16 +103,16 @@ impl Network {
         self.chain.amendments.last()?.tables
     }
 
-    /// Whoever has or had this slot.
-    pub(crate) fn key_in(&self, slot: usize) -> Option<ServerId> {
-        self.chain.slots.get(slot).copied().or(self.steward_in(slot).map(|it| it.id))
+    /// Whoever has or had this number.
+    pub(crate) fn key_in(&self, signer: usize) -> Option<ServerId> {
+        self.chain.signers.get(signer).copied().or(self.steward_in(signer).map(|it| it.id))
     }
 
-    pub(crate) fn is_former(&self, slot: usize) -> bool {
-        self.key_in(slot).is_some() && self.steward_in(slot).is_none()
+    pub(crate) fn is_former(&self, signer: usize) -> bool {
+        self.key_in(signer).is_some() && self.steward_in(signer).is_none()
     }
 
-    /// Whether these are the signatures of a majority of one council, in the order of their slots.
+    /// Whether these are the signatures of a majority of one council, in the order of their numbers.
     pub(crate) fn is_majority(
         &self,
         council: usize,
@@ -120,10 +120,9 @@ impl Network {
         is_signed: impl Fn(&ServerId, &Signature) -> bool,
     ) -> bool {
         let Some(council) = self.council(council) else { return false };
-        let is_genuine = |(slot, signature): &(u8, Signature)| {
-            let signer = self.key_in(usize::from(*slot));
-            signer
-                .is_some_and(|id| council.iter().any(|it| it.id == id) && is_signed(&id, signature))
+        let is_genuine = |(signer, signature): &(u8, Signature)| {
+            let key = self.key_in(usize::from(*signer));
+            key.is_some_and(|id| council.iter().any(|it| it.id == id) && is_signed(&id, signature))
         };
         2 * signatures.len() > council.len()
             && signatures.is_sorted_by(|a, b| a.0 < b.0)
@@ -138,18 +137,18 @@ impl Network {
     }
 
     /// How many stewards there have ever been.
-    pub(crate) fn slots(&self) -> usize {
-        self.chain.slots.len().max(self.stewards.len())
+    pub(crate) fn signers(&self) -> usize {
+        self.chain.signers.len().max(self.stewards.len())
     }
 
     /// Whether `stewards` could follow the present ones.
     pub fn check_successors(&self, stewards: &[Contact]) -> Result<(), BadNetwork> {
         self.check_stewards(stewards)?;
         let joining = || stewards.iter().filter(|it| self.steward(&it.id).is_none());
-        if joining().any(|it| self.chain.slots.contains(&it.id)) {
+        if joining().any(|it| self.chain.signers.contains(&it.id)) {
             return Err(BadNetwork::FormerSteward);
         }
-        if self.amendments() == AMENDMENTS_MAX || self.slots() + joining().count() > SLOTS_MAX {
+        if self.amendments() == AMENDMENTS_MAX || self.signers() + joining().count() > SIGNERS_MAX {
             return Err(BadNetwork::ChainFull);
         }
         Ok(())
@@ -167,8 +166,8 @@ impl Network {
             self.chain.founders.clone_from(&self.stewards);
         }
         for steward in self.stewards.iter().chain(stewards) {
-            if !self.chain.slots.contains(&steward.id) {
-                self.chain.slots.push(steward.id);
+            if !self.chain.signers.contains(&steward.id) {
+                self.chain.signers.push(steward.id);
             }
         }
         self.stewards.clone_from(stewards);
@@ -199,14 +198,14 @@ impl Network {
 
     pub(crate) fn is_amendment_signed(
         &self,
-        slot: usize,
+        signer: usize,
         stewards: &[Contact],
         round: u64,
         tables: [Hash; 2],
         signature: &Signature,
     ) -> bool {
         let message = self.amendment_message(self.amendments(), stewards, round, Some(tables));
-        self.steward_in(slot).is_some_and(|signer| signer.id.signed(LABEL, &message, signature))
+        self.steward_in(signer).is_some_and(|steward| steward.id.signed(LABEL, &message, signature))
     }
 
     /// Leaves out the founders' addresses, which people may have edited in their own files.

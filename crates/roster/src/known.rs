@@ -21,12 +21,12 @@ pub struct Known {
     snapshot: Option<Snapshot>,
     /// The snapshot's table, or before the first one what `old_lists` add up to.
     table: Arc<Table>,
-    /// The present stewards', by slot, oldest first.
+    /// The present stewards', by signer, oldest first.
     lists: BTreeMap<u8, Vec<SignedList>>,
     old_lists: BTreeMap<u8, legacy::SignedList>,
     /// A genuine snapshot that neither includes ours nor is included in it. Stewards merge the two.
     rival: Option<Snapshot>,
-    /// The slots, or `None` for the table, where a difference did not fit. We ask for the whole.
+    /// The signers, or `None` for the table, where a difference did not fit. We ask for the whole.
     misfits: BTreeSet<Option<u8>>,
 }
 
@@ -72,7 +72,7 @@ impl Known {
         self.rival.as_ref()
     }
 
-    /// The present stewards' newest lists, by slot.
+    /// The present stewards' newest lists, by signer.
     pub fn lists(&self) -> impl Iterator<Item = &SignedList> {
         self.lists.values().filter_map(|versions| versions.last())
     }
@@ -120,8 +120,8 @@ impl Known {
 
     /// What a node with `theirs` lacks of the lists.
     pub fn lists_since(&self, theirs: &Versions) -> Vec<Update> {
-        let new = self.lists.iter().filter_map(|(slot, versions)| {
-            let (last, base) = (versions.last()?, theirs.lists.get(slot));
+        let new = self.lists.iter().filter_map(|(signer, versions)| {
+            let (last, base) = (versions.last()?, theirs.lists.get(signer));
             let from = versions.iter().position(|it| Some(&it.list.version) == base);
             let is_news = base < Some(&last.list.version);
             is_news.then(|| News::List(last.since(from.map_or(&[], |it| &versions[it..]))))
@@ -149,7 +149,7 @@ impl Known {
     pub fn has_update(&self, start: &[u8]) -> bool {
         match (postcard::take_from_bytes(start), postcard::take_from_bytes(start)) {
             (Ok(((0u8, name), _)), _) => Some(name) <= self.table_name(),
-            (_, Ok(((1u8, slot, version), _))) => self.version_of(slot) >= Some(version),
+            (_, Ok(((1u8, signer, version), _))) => self.version_of(signer) >= Some(version),
             _ => false,
         }
     }
@@ -166,9 +166,9 @@ impl Known {
             News::OldList(list) => return self.take_old_list(list),
             News::Table(delta) => (None, delta.base == 0, self.take_delta(&delta)),
             News::List(amended) => {
-                let (slot, is_whole) = (amended.signed.steward, amended.returned.is_none());
-                let list = amended.applied_to(self.lists.get(&slot).and_then(|it| it.last()));
-                (Some(slot), is_whole, self.take_list(list))
+                let (signer, is_whole) = (amended.signed.steward, amended.returned.is_none());
+                let list = amended.applied_to(self.lists.get(&signer).and_then(|it| it.last()));
+                (Some(signer), is_whole, self.take_list(list))
             }
         };
         match (part, outcome) {
@@ -208,7 +208,7 @@ impl Known {
         let mut network = Network::clone(&self.network);
         let mut new = amendments.into_iter().skip(known);
         new.try_for_each(|it| network.amend(it)).map_err(|_| BadUpdate::Forged)?;
-        self.lists.retain(|slot, _| !network.is_former(usize::from(*slot)));
+        self.lists.retain(|signer, _| !network.is_former(usize::from(*signer)));
         (self.network, self.rival) = (Arc::new(network), None);
         self.count_old_lists();
         Ok(true)
@@ -247,7 +247,7 @@ impl Known {
     pub fn has_all_of(&self, theirs: &Versions) -> bool {
         let ours = self.versions();
         let lags = |ours: &BTreeMap<_, _>, theirs: &BTreeMap<_, _>| {
-            theirs.iter().any(|(slot, version)| ours.get(slot) < Some(version))
+            theirs.iter().any(|(signer, version)| ours.get(signer) < Some(version))
         };
         !(ours.amendments < theirs.amendments
             || ours.snapshot < theirs.snapshot
@@ -267,8 +267,8 @@ impl Known {
         self.snapshot().map(|it| it.seal.mark)
     }
 
-    fn version_of(&self, slot: u8) -> Option<u64> {
-        Some(self.lists.get(&slot)?.last()?.list.version)
+    fn version_of(&self, signer: u8) -> Option<u64> {
+        Some(self.lists.get(&signer)?.last()?.list.version)
     }
 
     fn check_seal(&self, delta: &Delta) -> Result<(), BadUpdate> {

@@ -196,8 +196,8 @@ impl Entry {
 /// The votes with which `steward` stands by its list among the `old`, now that a snapshot has put
 /// `table` in force. That may lack what was in force before, if its signers had missed a list.
 pub fn votes(old: &Known, steward: &ServerId, table: &Table) -> Vec<(Row, Reason)> {
-    let (all, slot) = (Vec::from_iter(old.old_lists()), old.network().steward(steward));
-    let Some(own) = all.iter().find(|it| Some(it.steward.into()) == slot) else {
+    let (all, own_signer) = (Vec::from_iter(old.old_lists()), old.network().steward(steward));
+    let Some(own) = all.iter().find(|it| Some(it.steward.into()) == own_signer) else {
         return Vec::new();
     };
     let entries = by_server(all.iter().copied());

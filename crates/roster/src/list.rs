@@ -86,12 +86,12 @@ impl List {
         steward: &Identity,
         now: Duration,
     ) -> Option<SignedList> {
-        let slot = network.steward(&ServerId::of(steward))?;
+        let signer = network.steward(&ServerId::of(steward))?;
         self.signed_at = now.as_secs();
         // Following the clock keeps a steward that lost its last list from reusing a number.
         self.version = self.version.saturating_add(1).max(self.signed_at);
         let signature = steward.sign(LABEL, &wire::encode(&(network.id, &self)));
-        Some(SignedList { steward: slot as u8, list: Arc::new(self), signature })
+        Some(SignedList { steward: signer as u8, list: Arc::new(self), signature })
     }
 }
 

@@ -37,7 +37,7 @@ pub struct Seal {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Proof {
-    /// By the signers' slots, in rising order.
+    /// By signer, in rising order.
     Signatures(Vec<(u8, Signature)>),
     Handover(Amendment),
 }
@@ -116,8 +116,8 @@ impl Snapshot {
     ) -> Self {
         let name = TableName::of(&table, network.amendments());
         let sign = |steward| {
-            let slot = network.steward(&ServerId::of(steward))?;
-            Some((slot as u8, name.sign(Shelf::Roster, network, steward)))
+            let signer = network.steward(&ServerId::of(steward))?;
+            Some((signer as u8, name.sign(Shelf::Roster, network, steward)))
         };
         let signatures = BTreeMap::from_iter(stewards.into_iter().filter_map(sign));
         let seal = Seal { mark: name, proof: Proof::Signatures(Vec::from_iter(signatures)) };

@@ -107,15 +107,15 @@ pub struct Bound;
 /// The present stewards' votes on the next amendment.
 pub struct Poll<'a> {
     network: &'a Network,
-    /// With each voter's slot, in rising order.
+    /// With each voter's number as a signer, in rising order.
     votes: Vec<(usize, &'a Backing)>,
 }
 
 impl<'a> Poll<'a> {
     pub fn new(known: &'a Known) -> Self {
         let network = &**known.network();
-        let is_open = |(slot, vote): &(usize, &Backing)| {
-            vote.after == network.amendments() as u64 && network.steward_in(*slot).is_some()
+        let is_open = |(signer, vote): &(usize, &Backing)| {
+            vote.after == network.amendments() as u64 && network.steward_in(*signer).is_some()
         };
         let votes =
             known.lists().filter_map(|it| Some((it.steward.into(), it.list.backing.as_ref()?)));
@@ -125,7 +125,8 @@ impl<'a> Poll<'a> {
     /// Each steward that wants a change, with the set of stewards that it wants.
     pub fn proposals(&self) -> impl Iterator<Item = (ServerId, &'a [Contact])> {
         let changes = self.votes.iter().filter(|(_, vote)| vote.stewards != self.network.stewards);
-        changes.filter_map(|(slot, it)| Some((self.network.steward_in(*slot)?.id, &*it.stewards)))
+        changes
+            .filter_map(|(signer, it)| Some((self.network.steward_in(*signer)?.id, &*it.stewards)))
     }
 
     /// The vote with which `voter` backs `stewards`. Backing the present ones withdraws a vote.
@@ -254,32 +255,32 @@ impl<'a> Poll<'a> {
             let signatures =
                 self.signatures(&stewards).filter(|it| (it.1, it.2) == (round, tables));
             let signatures: Vec<_> =
-                signatures.map(|(slot, _, _, signature)| (slot, signature)).collect();
+                signatures.map(|(signer, _, _, signature)| (signer, signature)).collect();
             let won = signatures.len() >= self.network.majority();
             won.then_some(Amendment { stewards, round, signatures, tables: Some(tables) })
         })
     }
 
     fn vote_of(&self, voter: &ServerId) -> Option<&'a Backing> {
-        let slot = self.network.steward(voter)?;
-        self.votes.iter().find(|vote| vote.0 == slot).map(|vote| vote.1)
+        let signer = self.network.steward(voter)?;
+        self.votes.iter().find(|vote| vote.0 == signer).map(|vote| vote.1)
     }
 
     fn is_signed_after(&self, round: u64, stewards: &[Contact]) -> bool {
         self.signatures(stewards).any(|(_, signed_in, ..)| signed_in > round)
     }
 
-    /// The genuine signatures for `stewards`, each with its signer's slot, round and tables.
+    /// The genuine signatures for `stewards`, each with its signer, round and tables.
     fn signatures(
         &self,
         stewards: &[Contact],
     ) -> impl Iterator<Item = (u8, u64, [Hash; 2], Signature)> {
         let backers = self.votes.iter().filter(move |(_, vote)| vote.stewards == stewards);
-        backers.filter_map(move |(slot, vote)| {
+        backers.filter_map(move |(signer, vote)| {
             let (round, tables, signature) = vote.pledge()?;
             let is_genuine =
-                self.network.is_amendment_signed(*slot, stewards, round, tables, &signature);
-            is_genuine.then_some((*slot as u8, round, tables, signature))
+                self.network.is_amendment_signed(*signer, stewards, round, tables, &signature);
+            is_genuine.then_some((*signer as u8, round, tables, signature))
         })
     }
 }

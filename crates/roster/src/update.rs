@@ -16,7 +16,7 @@ pub struct Versions {
     pub snapshot: Option<TableName>,
     /// The last difference did not fit its table.
     pub(crate) wants_whole: bool,
-    /// By slot.
+    /// By signer.
     pub(crate) lists: BTreeMap<u8, u64>,
     /// Those from before 0.6, which a node has only until its first snapshot.
     pub(crate) old_lists: BTreeMap<u8, u64>,

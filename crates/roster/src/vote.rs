@@ -26,7 +26,7 @@ pub enum Reason {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
-    /// The voter's slot.
+    /// The voter's number as a signer.
     pub steward: u8,
     /// A steward has one vote on each subject, and a higher serial replaces it.
     pub serial: u64,

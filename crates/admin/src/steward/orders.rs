@@ -72,13 +72,13 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
         ..base
     };
     remote.order(Order::Admit(member))?;
-    let (agenda, slot) = (remote.agenda()?, directory.network().steward(&remote.id()));
+    let (agenda, signer) = (remote.agenda()?, directory.network().steward(&remote.id()));
     let votes = Vec::from_iter(
         agenda.votes.iter().filter(|it| it.row.fact.subject() == Subject::Server(card.id)),
     );
     let own = votes
         .iter()
-        .find(|it| Some(it.steward.into()) == slot && it.reason != Reason::Observed)
+        .find(|it| Some(it.steward.into()) == signer && it.reason != Reason::Observed)
         .map(|it| &it.row);
     let Some(row) = own.or(agenda.table.get(&Subject::Server(card.id))) else {
         bail!(

@@ -215,10 +215,13 @@ type Entries = BTreeMap<ServerId, Member>;
 
 /// The servers that are listed or that we have voted for, and those that other stewards have voted
 /// for. The first steward's entry wins.
-fn entries(agenda: &Agenda, slot: Option<usize>) -> (Entries, Entries) {
+fn entries(agenda: &Agenda, signer: Option<usize>) -> (Entries, Entries) {
     let voted = |is_own: bool| {
-        let votes =
-            agenda.votes.iter().rev().filter(move |it| (Some(it.steward.into()) == slot) == is_own);
+        let votes = agenda
+            .votes
+            .iter()
+            .rev()
+            .filter(move |it| (Some(it.steward.into()) == signer) == is_own);
         votes.filter_map(|it| it.row.fact.listing())
     };
     let entry = |it: &Listing| (it.member.id(), it.member);

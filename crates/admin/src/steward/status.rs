@@ -382,14 +382,14 @@ fn servers(
     report: &Report,
     versions: &Versions,
 ) -> Vec<ServerStatus> {
-    let (slot, roster) = (directory.network().steward(me), directory.current());
+    let (signer, roster) = (directory.network().steward(me), directory.current());
     let mut votes = BTreeMap::<ServerId, Vec<(Member, bool)>>::new();
     for vote in &agenda.votes {
         if let Some(it) = vote.row.fact.listing() {
             votes
                 .entry(it.member.id())
                 .or_default()
-                .push((it.member, slot == Some(vote.steward.into())));
+                .push((it.member, signer == Some(vote.steward.into())));
         }
     }
     let all = directory.network().stewards.len();
@@ -436,8 +436,8 @@ fn open_decisions(directory: &Directory, agenda: &Agenda, me: &ServerId) -> Vec<
         });
     }
     for id in network.stewards.iter().map(|steward| steward.id).filter(|id| id != me) {
-        let slots = network.steward(me).zip(network.steward(&id));
-        if let Some(count @ 1..) = slots.map(|(me, other)| agenda.to_second(me, other).len()) {
+        let signers = network.steward(me).zip(network.steward(&id));
+        if let Some(count @ 1..) = signers.map(|(me, other)| agenda.to_second(me, other).len()) {
             next.push(format!(
                 "Review {count} decisions of steward {id:?}: `steward second {id:?}`"
             ));

@@ -38,8 +38,8 @@ pub struct ZoneStatus {
 }
 
 pub fn set(remote: &Remote, args: &Args) -> Result<()> {
-    let (agenda, slot) = (remote.agenda()?, remote.network().steward(&remote.id()));
-    let own = slot.into_iter().flat_map(|it| agenda.votes_of(it));
+    let (agenda, signer) = (remote.agenda()?, remote.network().steward(&remote.id()));
+    let own = signer.into_iter().flat_map(|it| agenda.votes_of(it));
     let own = own.filter(|it| it.reason != Reason::Withdrawn).map(|it| &it.row.fact);
     let own = BTreeMap::from_iter(own.map(|it| (it.subject(), it.listing())));
     let zoned = |it: &Listing| Member { zone: args.zone, ..it.after_move() };

@@ -232,8 +232,8 @@ impl Directory {
     /// The newest list of the steward with this id.
     pub fn list_of(&self, steward: &ServerId) -> Option<Arc<List>> {
         let known = self.known();
-        let slot = known.network().steward(steward)?;
-        known.lists().find(|it| usize::from(it.steward) == slot).map(|it| it.list.clone())
+        let signer = known.network().steward(steward)?;
+        known.lists().find(|it| usize::from(it.steward) == signer).map(|it| it.list.clone())
     }
 
     /// All of it, ready to save.

@@ -37,11 +37,11 @@ pub enum Decision {
 }
 
 impl Agenda {
-    /// The votes that the person who runs the steward in `slot` has cast.
-    pub fn votes_of(&self, slot: usize) -> impl Iterator<Item = &Vote> {
+    /// The votes that the person who runs the steward numbered `signer` has cast.
+    pub fn votes_of(&self, signer: usize) -> impl Iterator<Item = &Vote> {
         self.votes
             .iter()
-            .filter(move |it| usize::from(it.steward) == slot && it.reason != Reason::Observed)
+            .filter(move |it| usize::from(it.steward) == signer && it.reason != Reason::Observed)
     }
 
     /// The votes about servers that `other` has cast and `me` has not. One that would take back a
@@ -84,14 +84,14 @@ impl Desk {
         self.refresh().await;
         self.in_force().await;
         let network = self.directory.network();
-        let slots = network.stewards.iter().filter_map(|it| network.steward(&it.id));
+        let signers = network.stewards.iter().filter_map(|it| network.steward(&it.id));
         let share = VOTES_LISTED_MAX / network.stewards.len();
         self.book(Shelf::Roster, |book| {
-            let of = |slot: usize| {
-                let observed = book.observed().filter(move |it| usize::from(it.steward) == slot);
-                book.votes_of(slot as u8).chain(observed).take(share)
+            let of = |signer: usize| {
+                let observed = book.observed().filter(move |it| usize::from(it.steward) == signer);
+                book.votes_of(signer as u8).chain(observed).take(share)
             };
-            slots.flat_map(of).cloned().collect()
+            signers.flat_map(of).cloned().collect()
         })
     }
 }

@@ -247,10 +247,10 @@ impl Shared {
         if !application.is_valid(&network) || network.steward(&id).is_some() {
             return Err(ApplyError::Invalid);
         }
-        let slot = self.desk.slot();
+        let signer = self.desk.signer();
         let vote = self.desk.book(Shelf::Roster, |book| {
             book.votes_on(Subject::Server(id))
-                .find(|it| Some(it.steward) == slot && it.reason != Reason::Withdrawn)
+                .find(|it| Some(it.steward) == signer && it.reason != Reason::Withdrawn)
                 .cloned()
         });
         let (listed, voted) =

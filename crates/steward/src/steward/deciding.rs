@@ -56,7 +56,7 @@ impl Shared {
         let mut pen = self.desk.pen.lock().await;
         let (network, table) = (self.directory.network(), self.desk.table());
         let votes = self.desk.book(Shelf::Roster, |book| Vec::from_iter(book.votes().cloned()));
-        let mut ballot = Ballot::new(&network, &table, &votes, self.desk.slot());
+        let mut ballot = Ballot::new(&network, &table, &votes, self.desk.signer());
         let (mut outcomes, mut named) = (Vec::new(), BTreeSet::new());
         for (order, check) in orders.iter().zip(checks) {
             named.extend(wanted(order, &table).map(|it| it.member.id()));
@@ -156,8 +156,8 @@ fn other_house(houses: &Houses, member: &Member) -> Option<House> {
 }
 
 impl<'a> Ballot<'a> {
-    fn new(network: &'a Network, table: &'a Table, votes: &[Vote], slot: Option<u8>) -> Self {
-        let own = || votes.iter().filter(|it| Some(it.steward) == slot);
+    fn new(network: &'a Network, table: &'a Table, votes: &[Vote], signer: Option<u8>) -> Self {
+        let own = || votes.iter().filter(|it| Some(it.steward) == signer);
         let listings = || table.listings().chain(own().filter_map(|it| it.row.fact.listing()));
         let waiting = votes.iter().rev().filter_map(|it| it.row.fact.listing());
         Self {

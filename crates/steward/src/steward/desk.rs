@@ -127,15 +127,16 @@ impl Desk {
         self.book(Shelf::Roster, |book| book.table().clone())
     }
 
-    pub(super) fn slot(&self) -> Option<u8> {
-        self.directory.network().steward(&self.id).map(|slot| slot as u8)
+    /// Our number in votes and lists, while we are a steward.
+    pub(super) fn signer(&self) -> Option<u8> {
+        self.directory.network().steward(&self.id).map(|signer| signer as u8)
     }
 
     /// Our votes that wait for a majority.
     pub(super) fn own_votes(&self, shelf: Shelf) -> Vec<Vote> {
-        let slot = self.slot();
+        let signer = self.signer();
         self.book(shelf, |book| {
-            slot.into_iter().flat_map(|it| book.votes_of(it)).cloned().collect()
+            signer.into_iter().flat_map(|it| book.votes_of(it)).cloned().collect()
         })
     }
 
@@ -152,12 +153,12 @@ impl Desk {
         pen: &mut Pen,
         rows: Vec<(Row, Reason)>,
     ) -> Result<(), OrderError> {
-        let (slot, now) =
-            (self.slot().ok_or(OrderError::NotSteward)?, self.host.unix_time().as_secs());
+        let (signer, now) =
+            (self.signer().ok_or(OrderError::NotSteward)?, self.host.unix_time().as_secs());
         let numbered = rows.into_iter().map(|(row, reason)| {
             let subject = row.fact.subject();
             let last = self.book(subject.shelf(), |book| {
-                book.votes_on(subject).find(|it| it.steward == slot).map(|it| it.serial)
+                book.votes_on(subject).find(|it| it.steward == signer).map(|it| it.serial)
             });
             // Following the clock keeps a restored steward from reusing a number.
             (last.map_or(now, |it| now.max(it.saturating_add(1))), reason, row)
@@ -178,12 +179,12 @@ impl Desk {
 
     /// Votes for what a version before 0.6 had stored, unless that is done.
     pub(super) async fn carry_over(&self, votes: &[(Row, Reason)]) -> Result<(), OrderError> {
-        let (mut pen, slot) = (self.pen.lock().await, self.slot());
+        let (mut pen, signer) = (self.pen.lock().await, self.signer());
         if !pen.journal.state().has_carried {
             // A vote that we have cast since stands.
             let is_new = |(row, _): &&(Row, Reason)| {
                 let on = row.fact.subject();
-                self.book(on.shelf(), |book| book.votes_on(on).all(|it| Some(it.steward) != slot))
+                self.book(on.shelf(), |book| book.votes_on(on).all(|it| Some(it.steward) != signer))
             };
             let votes = votes.iter().filter(is_new).cloned().collect();
             self.cast(&mut pen, votes).await?;

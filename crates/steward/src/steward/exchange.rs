@@ -195,7 +195,7 @@ impl Desk {
     }
 
     async fn read_from(self: Arc<Self>, steward: Contact, peers: Peers, amendments: usize) {
-        let Some(slot) = self.directory.network().steward(&steward.id).map(|it| it as u8) else {
+        let Some(signer) = self.directory.network().steward(&steward.id).map(|it| it as u8) else {
             return;
         };
         let Some(wake) = self.fellows.borrow().get(&steward.id).map(|it| it.wake.clone()) else {
@@ -210,12 +210,12 @@ impl Desk {
             };
             let page = peers.call(&steward, &ask, PATIENCE).await.ok().flatten();
             let outcome = match page.filter(|it| it.amendments == amendments) {
-                Some(page) => self.take_page(slot, page, &steward, &peers, &mut reading).await,
+                Some(page) => self.take_page(signer, page, &steward, &peers, &mut reading).await,
                 None => {
                     let _held = self.pen.lock().await;
                     Shelf::ALL
                         .into_iter()
-                        .for_each(|shelf| self.book(shelf, |book| book.hear(slot, None)));
+                        .for_each(|shelf| self.book(shelf, |book| book.hear(signer, None)));
                     None
                 }
             };
@@ -238,7 +238,7 @@ impl Desk {
     /// Says whether the page was the last. `None` if it could not be saved.
     async fn take_page(
         &self,
-        slot: u8,
+        signer: u8,
         mut page: Page,
         steward: &Contact,
         peers: &Peers,
@@ -257,7 +257,7 @@ impl Desk {
         self.follow_directory(&mut pen);
         self.take(page.entries).await;
         for (shelf, stance) in Shelf::ALL.into_iter().zip(page.stances) {
-            self.book(shelf, |book| book.hear(slot, Some(stance)));
+            self.book(shelf, |book| book.hear(signer, Some(stance)));
         }
         self.settle(&mut pen).await.ok()?;
         drop(pen);

@@ -330,7 +330,7 @@ impl Shared {
     async fn await_seat(self: Arc<Self>) {
         let mut rng = self.host.rng();
         loop {
-            if self.desk.slot().is_none() {
+            if self.desk.signer().is_none() {
                 gossip::catch_up(&self.directory, &self.peers, &mut rng).await;
             }
             sleep((self.directory.network().grace / 4).min(JOIN_POLL_MAX)).await;
@@ -376,7 +376,7 @@ impl Shared {
     /// Keeps the ledger level with the other stewards'.
     async fn compare_ledgers(self: Arc<Self>) {
         loop {
-            if self.desk.caught_up.load(Ordering::Acquire) && self.desk.slot().is_some() {
+            if self.desk.caught_up.load(Ordering::Acquire) && self.desk.signer().is_some() {
                 self.mint.catch_up(&self.stewards_heard()).await;
             }
             sleep(detector::TICK).await;

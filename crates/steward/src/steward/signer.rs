@@ -24,7 +24,7 @@ const ABSENCE_MEMORY: Duration = Duration::from_secs(600);
 
 impl Shared {
     pub(super) fn require_caught_up(&self) -> Result<(), OrderError> {
-        self.desk.slot().ok_or(OrderError::NotSteward)?;
+        self.desk.signer().ok_or(OrderError::NotSteward)?;
         let is_seated = self.desk.book(Shelf::Roster, |book| book.is_seated());
         (is_seated && self.desk.caught_up.load(Ordering::Acquire) && self.may_save())
             .then_some(())

@@ -164,12 +164,12 @@ impl Shared {
         }
         let decided = Shelf::ALL.map(|shelf| {
             self.desk.book(shelf, |book| {
-                let (mut backers, slots) = (
+                let (mut backers, signers) = (
                     BTreeMap::<_, usize>::new(),
                     stewards.iter().filter_map(|it| network.steward(&it.id)),
                 );
-                slots
-                    .flat_map(|slot| book.votes_of(slot as u8))
+                signers
+                    .flat_map(|signer| book.votes_of(signer as u8))
                     .for_each(|it| *backers.entry(&it.row).or_default() += 1);
                 backers.values().filter(|count| 2 * **count > stewards.len()).count()
             })

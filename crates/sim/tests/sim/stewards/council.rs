@@ -86,7 +86,7 @@ pub async fn second(steward: &SimSteward, other: &SimSteward) -> Vec<Decision> {
 pub async fn votes_against(cluster: &Cluster, observer: usize, server: &SimServer) -> Vec<bool> {
     let (agenda, revoked) = (agenda(&cluster.stewards[observer]).await, Fact::Revoked(server.id()));
     let has_voted =
-        |slot| agenda.votes.iter().any(|it| it.steward == slot && it.row.fact == revoked);
+        |signer| agenda.votes.iter().any(|it| it.steward == signer && it.row.fact == revoked);
     (0..cluster.stewards.len() as u8)
         .map(|it| has_voted(it) || agenda.backers(&revoked).is_none())
         .collect()
