@@ -9,7 +9,7 @@ use shelf_net::{
     rpc::CallError,
 };
 use shelf_server::{
-    mint::AskSlots,
+    mint::AskBundles,
     steward::{AmISilent, AskFitness, AskMemory, Fitness, Memory},
 };
 
@@ -40,7 +40,7 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
         remote.call_stewards(stewards, &AskMemory)?.into_iter().collect();
     let up = Vec::from_iter(stewards.iter().filter(|it| memories[&it.id].is_ok()).copied());
     let ledgers =
-        BTreeMap::from_iter(remote.call_stewards(&up, &AskSlots { after: None, items_max: 0 })?);
+        BTreeMap::from_iter(remote.call_stewards(&up, &AskBundles { after: None, items_max: 0 })?);
     let fitness = BTreeMap::from_iter(remote.call_stewards(&up, &AskFitness)?);
     let unfit = |id: &ServerId| match fitness[id] {
         Ok(Some(Fitness::CannotSave)) => Some(Trouble::CannotSave),

@@ -1,4 +1,4 @@
-//! Making a batch for a slot, and blinding it for each steward.
+//! Making a batch for a bundle, and blinding it for each steward.
 
 use std::ops::Range;
 
@@ -8,7 +8,7 @@ use shelf_net::{
     token::{
         Issuer, Period,
         blind::Blinded,
-        slot::{Claim, Mark, PIECE_TOKENS, Slot, draw_hash},
+        bundle::{Bundle, Claim, Mark, PIECE_TOKENS, draw_hash},
     },
     wire,
 };
@@ -34,25 +34,25 @@ pub(super) fn next_seed(seed: &Seed) -> Seed {
     blake3::derive_key("lanternshelf 7 next seed", &**seed).into()
 }
 
-/// The seed that gave a slot, if that is `seed` or a later one.
-pub(super) fn seed_of(seed: &Seed, places: &Range<u32>, slot_tag: [u8; 8]) -> Option<Seed> {
+/// The seed that gave a bundle, if that is `seed` or a later one.
+pub(super) fn seed_of(seed: &Seed, places: &Range<u32>, bundle_tag: [u8; 8]) -> Option<Seed> {
     let seeds = std::iter::successors(Some(seed.clone()), |it| Some(next_seed(it)));
-    seeds.take(SEEDS_MAX).find(|it| tag(it, places) == slot_tag)
+    seeds.take(SEEDS_MAX).find(|it| tag(it, places) == bundle_tag)
 }
 
-/// Makes `batch` that of the slot `mark`, which names only the keys that were listed at its time.
+/// Makes `batch` that of the bundle `mark`, which names only the keys that were listed at its time.
 pub(super) fn fit(mut batch: Batch, mark: Mark) -> Option<Batch> {
-    let slot = &mut batch.claim.as_mut()?.slot;
-    let all = std::mem::take(&mut slot.pieces);
+    let bundle = &mut batch.claim.as_mut()?.slot;
+    let all = std::mem::take(&mut bundle.pieces);
     let fits = (1..1u32 << all.len()).rev().any(|chosen| {
         let named = all.iter().enumerate().filter(|(index, _)| chosen >> index & 1 == 1);
-        slot.pieces = named.map(|it| it.1.clone()).collect();
-        slot.mark() == mark
+        bundle.pieces = named.map(|it| it.1.clone()).collect();
+        bundle.mark() == mark
     });
     fits.then_some(batch)
 }
 
-/// The tag of the slot that `seed` gives in these places.
+/// The tag of the bundle that `seed` gives in these places.
 fn tag(seed: &Seed, places: &Range<u32>) -> [u8; 8] {
     let hash = derive("lanternshelf 6 slot tag", seed, places);
     *hash.first_chunk().expect("a hash has 32 bytes")
@@ -77,8 +77,8 @@ pub(super) fn make(
         Some((issuer.key_id(), hashes))
     });
     batch.first = places.start;
-    let slot = Slot { tag: tag(seed, &places), places, pieces: pieces.collect() };
-    batch.claim = Some(Claim { slot, votes: Vec::new() });
+    let bundle = Bundle { tag: tag(seed, &places), places, pieces: pieces.collect() };
+    batch.claim = Some(Claim { slot: bundle, votes: Vec::new() });
     (batch, blinded)
 }
 

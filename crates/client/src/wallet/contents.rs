@@ -8,7 +8,7 @@ use shelf_format::{PassKey, StripeName};
 use shelf_net::{
     identity::ServerId,
     records::State,
-    token::{Issuer, KeyId, Period, Salt, slot::Claim},
+    token::{Issuer, KeyId, Period, Salt, bundle::Claim},
 };
 use zeroize::Zeroizing;
 
@@ -42,7 +42,7 @@ pub struct Batch {
     /// The pass that drew it. It is saved as a record of its own.
     #[serde(skip)]
     pub owner: Option<PassKey>,
-    /// The slot that it is, or is a part of, unless a version before 0.6 drew it. It is saved as a
+    /// The bundle that it is, or is a part of, unless a version before 0.6 drew it. It is saved as a
     /// record of its own.
     #[serde(skip)]
     pub claim: Option<Claim>,
@@ -260,8 +260,8 @@ impl Contents {
     pub(super) fn leave_seed_of(&mut self, number: u32) {
         let batch = &self.batches[&number];
         let kept = batch.owner.and_then(|pass| self.seeds.get_mut(&(pass, batch.period)));
-        if let Some((kept, Claim { slot, .. })) = kept.zip(batch.claim.as_ref())
-            && let Some(used) = seed_of(kept, &slot.places, slot.tag)
+        if let Some((kept, Claim { slot: bundle, .. })) = kept.zip(batch.claim.as_ref())
+            && let Some(used) = seed_of(kept, &bundle.places, bundle.tag)
         {
             *kept = next_seed(&used);
         }
@@ -347,7 +347,7 @@ impl State for Contents {
 #[cfg(test)]
 mod tests {
     use shelf_format::Pass;
-    use shelf_net::{token::slot::Slot, wire};
+    use shelf_net::{token::bundle::Bundle, wire};
 
     use super::*;
 
@@ -420,8 +420,8 @@ mod tests {
     #[test]
     fn the_records_that_version_0_6_added_keep_their_bytes() {
         let (steward, key) = (wire::decode(&[2; 32]).unwrap(), wire::decode(&[1; 8]).unwrap());
-        let slot = Slot { places: 4..9, tag: [5; 8], pieces: vec![(key, vec![[6; 16]])] };
-        let claim = Claim { slot, votes: vec![(steward, wire::decode(&[7; 64]).unwrap())] };
+        let bundle = Bundle { places: 4..9, tag: [5; 8], pieces: vec![(key, vec![[6; 16]])] };
+        let claim = Claim { slot: bundle, votes: vec![(steward, wire::decode(&[7; 64]).unwrap())] };
         let pass = Pass::rationed([1; 32]).key();
         let pinned: [(Record, &[&[u8]]); 3] = [
             (

@@ -27,7 +27,7 @@ use shelf_net::{
     time::timeout,
     token::{
         Period,
-        slot::{PIECE_TOKENS, SLOT_TOKENS_MAX},
+        bundle::{BUNDLE_TOKENS_MAX, PIECE_TOKENS},
     },
 };
 use tokio::sync::{Notify, watch};
@@ -249,5 +249,5 @@ impl Wallet {
 
 /// The most tokens that a lane carries to a steward within one circuit's life.
 fn batch_tokens(lane: Lane) -> usize {
-    if lane.up_rate() < Lane::Desk.up_rate() { PIECE_TOKENS } else { SLOT_TOKENS_MAX }
+    if lane.up_rate() < Lane::Desk.up_rate() { PIECE_TOKENS } else { BUNDLE_TOKENS_MAX }
 }

@@ -1,4 +1,4 @@
-//! One round of drawing: win slots for the places that are free, and have their batches signed.
+//! One round of drawing: win bundles for the places that are free, and have their batches signed.
 
 use std::{collections::BTreeSet, io, ops::Range, time::Duration};
 
@@ -8,8 +8,8 @@ use shelf_net::{
     time::sleep,
     token::{
         Issuer,
+        bundle::{Ballot, Claim, Mark},
         draw::{self, Draw},
-        slot::{Ballot, Claim, Mark},
     },
 };
 
@@ -24,9 +24,9 @@ use super::{
 
 /// No honest majority grants more. It bounds the wallet's size.
 const TOKENS_MAX: u32 = 1 << 16;
-/// How long a home that has one vote for a slot is left to get the others.
+/// How long a home that has one vote for a bundle is left to get the others.
 const HEAD_START: Duration = Duration::from_secs(10);
-/// After so many lost races, the places of a lost slot are left for the next round.
+/// After so many lost races, the places of a lost bundle are left for the next round.
 const LOSSES_MAX: usize = 64;
 
 pub(super) struct Round<'a> {
@@ -44,7 +44,7 @@ pub(super) struct Round<'a> {
 enum Heard {
     /// It is asked nothing more in this round.
     Nothing,
-    /// With the slots that were drawn before the pass was stopped.
+    /// With the bundles that were drawn before the pass was stopped.
     NotGranted(Vec<Mark>),
     Account(draw::Account),
 }
@@ -106,7 +106,7 @@ impl<'a> Round<'a> {
 
     /// Completes the batches that it has, and those that a later copy of this home drew.
     async fn complete_own(&mut self) -> io::Result<()> {
-        let own = self.own_slots_elsewhere().await;
+        let own = self.own_bundles_elsewhere().await;
         self.complete_all().await?;
         for mark in own {
             self.take(mark.places(), Some(mark)).await?;
@@ -169,8 +169,8 @@ impl<'a> Round<'a> {
         (0..len).map(prospect).collect()
     }
 
-    /// The slots that this home's seed gives and that it lacks, as when it is an older backup.
-    async fn own_slots_elsewhere(&self) -> Vec<Mark> {
+    /// The bundles that this home's seed gives and that it lacks, as when it is an older backup.
+    async fn own_bundles_elsewhere(&self) -> Vec<Mark> {
         let (pass, period) = (self.wallet.pass.key(), self.issuers.period);
         let saved = self.wallet.saved.lock().await;
         let Some(seed) = saved.state().seeds.get(&(pass, period)) else { return Vec::new() };
@@ -186,7 +186,7 @@ impl<'a> Round<'a> {
     }
 
     /// The batch is saved before it is sent, so that a draw whose reply is lost can be repeated.
-    /// An `earlier` slot is made again for the stewards of its time, whose keys it names.
+    /// An `earlier` bundle is made again for the stewards of its time, whose keys it names.
     async fn take(&mut self, places: Range<u32>, earlier: Option<Mark>) -> io::Result<()> {
         let (wallet, period, issuers) =
             (self.wallet, self.issuers.period, self.issuers.all.clone());
@@ -206,7 +206,7 @@ impl<'a> Round<'a> {
             again.map_or_else(|| make(&issuers), |it| (it, Vec::new()))
         };
         let (batch, mut blinded) = wallet.host().blocking(make).await;
-        // A faster lane may have drawn this slot first.
+        // A faster lane may have drawn this bundle first.
         let batch = Batch { owner: Some(wallet.pass.key()), ..batch };
         let parts = batch.parts(batch_tokens(wallet.carrier.lane()));
         if parts.len() > 1 {
@@ -240,7 +240,7 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    /// Wins a batch's slot, and has every steward sign that has not. A new batch comes `blinded`.
+    /// Wins a batch's bundle, and has every steward sign that has not. A new batch comes `blinded`.
     async fn complete(&mut self, number: u32, blinded: Vec<Option<BlindBatch>>) -> io::Result<()> {
         let batch = self.wallet.saved.lock().await.state().batches.get(&number).cloned();
         let Some(mut batch) = batch.filter(|_| self.is_current()) else { return Ok(()) };
@@ -262,7 +262,7 @@ impl<'a> Round<'a> {
                 let blind = move || made.or_else(|| BlindBatch::new(&batch, &issuer));
                 requests.push((steward, self.wallet.host().blocking(blind).await));
             } else if batch.claim.is_some() && account.is_some_and(|it| !has_taken(it, &batch)) {
-                // It has lost its ledger, and is only shown the slot.
+                // It has lost its ledger, and is only shown the bundle.
                 requests.push((steward, None));
             }
         }

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use super::{
     Issuer, KeyId, Period,
-    slot::{Claim, Mark, SLOT_TOKENS_MAX},
+    bundle::{BUNDLE_TOKENS_MAX, Claim, Mark},
 };
 use crate::{identity::Identity, rpc::Call, wire};
 
@@ -38,7 +38,7 @@ pub enum Question {
     Time,
 }
 
-/// Asks a steward to vote for a slot, and to sign its blinded tokens if it is won. With neither,
+/// Asks a steward to vote for a bundle, and to sign its blinded tokens if it is won. With neither,
 /// it only asks for the [`Account`].
 #[derive(Serialize, Deserialize)]
 pub struct Request {
@@ -60,14 +60,14 @@ pub type Reply = Option<Account>;
 pub struct Account {
     /// In tokens.
     pub allowance: u32,
-    /// The places that it gives to no new slot.
+    /// The places that it gives to no new bundle.
     pub taken: Vec<Range<u32>>,
-    /// The slots that it knows, if it was asked for nothing else.
+    /// The bundles that it knows, if it was asked for nothing else.
     pub marks: Vec<Mark>,
     /// The secret half of the period's permit key.
     pub permit_seed: [u8; 32],
     pub vote: Option<Signature>,
-    /// One for each blinded token, or none. Under a key that the slot does not name, one is empty
+    /// One for each blinded token, or none. Under a key that the bundle does not name, one is empty
     /// if a copy of the home has sent another token in its place.
     pub signatures: Vec<Bytes>,
 }
@@ -139,7 +139,7 @@ impl DrawKey {
         let is_sound = match &question {
             Question::Time => true,
             Question::Tokens(request) => {
-                request.blinded.len() <= SLOT_TOKENS_MAX
+                request.blinded.len() <= BUNDLE_TOKENS_MAX
                     && request.claim.iter().all(|(claim, _)| claim.slot.mark().is_sound())
                     && request.stamp.covers(&channel.subject(request))
             }

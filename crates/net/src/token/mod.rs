@@ -4,10 +4,10 @@
 //! one stripe by stamping its name. `docs/reference/passes.md` gives the rules and the bytes.
 
 pub mod blind;
+pub mod bundle;
 pub mod draw;
 mod issuer;
 mod period;
-pub mod slot;
 pub mod witness;
 
 use bytes::Bytes;

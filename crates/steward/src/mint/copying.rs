@@ -1,10 +1,10 @@
 //! A steward catches up before it answers a draw: at every start, and after every change of stewards.
 //!
-//! Every slot that was won, and every stop, had a majority of the stewards of its time. So a steward
+//! Every bundle that was won, and every stop, had a majority of the stewards of its time. So a steward
 //! is *level* once it has read enough whole ledgers, its own among them, to include one of every
-//! such majority. It takes every slot that those ledgers do not show to have had too few votes.
+//! such majority. It takes every bundle that those ledgers do not show to have had too few votes.
 //! It votes for each that such a majority are shown to vote for, by their ledgers or their
-//! signatures. So a slot outlasts its voters, whatever becomes of the pass.
+//! signatures. So a bundle outlasts its voters, whatever becomes of the pass.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -120,7 +120,7 @@ impl Mint {
         let (roster, old_through) = (self.directory.current(), old_through.unwrap_or(Period(0)));
         let councils = &Councils::new(network, &roster, self.oldest_period(), old_through);
         let since = self.first_council_to_believe(network).await;
-        let (mut won, has_doubts) = self.won_slots(councils, since, &ledgers).await;
+        let (mut won, has_doubts) = self.won_bundles(councils, since, &ledgers).await;
         if has_doubts || !are_enough(councils, &ledgers) {
             let (had, since_either) = (ledgers.len(), since.min(latest_council(&ledgers)));
             let former = councils.since(since_either).flatten();
@@ -128,7 +128,7 @@ impl Mint {
             let former = BTreeMap::from_iter(former.map(|it| (it.id, *it)));
             self.read(former.into_values().collect(), amendments, &mut ledgers).await;
             if ledgers.len() > had {
-                (won, _) = self.won_slots(councils, since, &ledgers).await;
+                (won, _) = self.won_bundles(councils, since, &ledgers).await;
             }
         }
         // Once every steward has answered, waiting would bring nothing more.
@@ -192,8 +192,10 @@ impl Mint {
         let mut records = Vec::new();
         for key @ &(period, pass) in BTreeSet::from_iter(keys.filter(|it| periods.contains(&it.0)))
         {
-            let (own, rows) =
-                (own.slots(period, pass), ledgers.values().filter_map(|it| it.slots.rows.get(key)));
+            let (own, rows) = (
+                own.bundles(period, pass),
+                ledgers.values().filter_map(|it| it.slots.rows.get(key)),
+            );
             for mark in BTreeSet::from_iter(rows.clone().flat_map(|it| &it.1)) {
                 let standing = match won.contains_key(&(*key, *mark)) {
                     true => Some(Standing::Voted),
@@ -228,7 +230,7 @@ fn latest_council(ledgers: &Ledgers) -> usize {
     ledgers.values().filter(|it| it.slots.is_whole).map(|it| it.council).max().unwrap_or(0)
 }
 
-/// Whether the `ledgers` together have every slot that was won.
+/// Whether the `ledgers` together have every bundle that was won.
 fn are_enough(councils: &Councils, ledgers: &Ledgers) -> bool {
     cover(councils, latest_council(ledgers), ledgers, |_| true)
 }

@@ -1,4 +1,4 @@
-//! Which sets of stewards can have given out a slot of the periods that are in use.
+//! Which sets of stewards can have given out a bundle of the periods that are in use.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,7 @@ impl<'a> Councils<'a> {
         self.network.councils().skip(amendments.max(self.first))
     }
 
-    /// Whether the stewards that pass `test` could have won a slot in one of them.
+    /// Whether the stewards that pass `test` could have won a bundle in one of them.
     pub fn any_majority(&self, since: usize, test: impl Fn(&ServerId) -> bool) -> bool {
         let counts = |it: &&Contact| !self.idle.contains(&it.id) && test(&it.id);
         self.since(since).any(|all| 2 * all.iter().filter(counts).count() > all.len())

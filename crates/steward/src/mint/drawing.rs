@@ -9,13 +9,13 @@ use shelf_net::{
     token::{
         KeyId,
         blind::SecretKey,
+        bundle::{Ballot, Claim},
         draw::{Account, Draw, Question, Reply, Request},
-        slot::{Ballot, Claim},
     },
 };
 use tokio::sync::Semaphore;
 
-use super::{Grant, Ledger, Mint, Record, Standing, slots::Signing};
+use super::{Grant, Ledger, Mint, Record, Standing, bundles::Signing};
 
 /// Passes whose draws are being signed or wait for it. A courier waits only 6 s for a reply.
 const DRAWING_MAX: usize = 32;
@@ -57,30 +57,30 @@ impl Mint {
         let (allowance, mut ledger) = (granted.unwrap_or(0), self.ledger.lock().await);
         let (state, mut records) = (ledger.state(), Vec::new());
         self.is_level().then_some(())?;
-        let slots = state.slots(period, pass);
+        let bundles = state.bundles(period, pass);
         let (vote, signing) = match &request.claim {
             Some((claim, first)) => {
                 let ballot = Ballot { period, pass, mark: claim.slot.mark() };
                 let mut votes = self.genuine_votes(state, claim, ballot);
                 let is_won = |with_ours| self.is_won(state, &votes, ballot, with_ours);
-                let standing = slots.judge(ballot.mark, allowance, is_won);
-                let risen = standing.filter(|it| Some(it) > slots.marks.get(&ballot.mark));
+                let standing = bundles.judge(ballot.mark, allowance, is_won);
+                let risen = standing.filter(|it| Some(it) > bundles.marks.get(&ballot.mark));
                 records.extend(risen.map(|it| Record::Slot(period, pass, ballot.mark, it)));
                 votes.retain(|it| it.0 != ServerId::of(&self.identity));
-                let kept = slots.votes.get(&ballot.mark).map_or(0, Vec::len);
+                let kept = bundles.votes.get(&ballot.mark).map_or(0, Vec::len);
                 if standing == Some(Standing::Won) && votes.len() > kept {
                     records.push(Record::Votes(period, pass, ballot.mark, votes));
                 }
-                let sign = |_| slots.sign(&claim.slot, request.key, *first, &request.blinded);
+                let sign = |_| bundles.sign(&claim.slot, request.key, *first, &request.blinded);
                 let signing = standing.filter(|it| *it == Standing::Won).and_then(sign);
                 (standing.map(|_| ballot.sign(&self.identity)), signing)
             }
             None if request.blinded.is_empty() || Some(period) > state.old_through => (None, None),
-            None => (None, slots.sign_old(&request.blinded, allowance)),
+            None => (None, bundles.sign_old(&request.blinded, allowance)),
         };
         // What was drawn stays good, whatever has become of the pass.
         let is_greeting = request.claim.is_none() && request.blinded.is_empty();
-        let has_drawn = is_greeting && !slots.marks.is_empty();
+        let has_drawn = is_greeting && !bundles.marks.is_empty();
         if granted.is_none() && vote.is_none() && signing.is_none() && !has_drawn {
             return Some(None);
         }
@@ -92,9 +92,9 @@ impl Mint {
             draws,
         }));
         self.save(&mut ledger, records).await?;
-        let slots = ledger.state().slots(period, pass);
-        let marks = slots.marks.keys().copied().take_while(|_| is_greeting).collect();
-        let (taken, permit_seed) = (slots.taken(), self.permit_seed(period));
+        let bundles = ledger.state().bundles(period, pass);
+        let marks = bundles.marks.keys().copied().take_while(|_| is_greeting).collect();
+        let (taken, permit_seed) = (bundles.taken(), self.permit_seed(period));
         drop(ledger);
         let mut signatures = Vec::new();
         if !signs.is_empty() {
@@ -123,7 +123,7 @@ impl Mint {
         votes.filter(|(id, vote)| ballot.is_signed(id, vote)).collect()
     }
 
-    /// Former stewards' votes count only beside a present one's, or for a slot that we copied.
+    /// Former stewards' votes count only beside a present one's, or for a bundle that we copied.
     fn is_won(
         &self,
         ledger: &Ledger,
@@ -135,7 +135,7 @@ impl Mint {
         let present = BTreeSet::from_iter(network.stewards.iter().map(|it| it.id));
         let voters =
             BTreeSet::from_iter(votes.iter().map(|it| it.0).chain(with_ours.then_some(me)));
-        let standing = ledger.slots(ballot.period, ballot.pass).marks.get(&ballot.mark);
+        let standing = ledger.bundles(ballot.period, ballot.pass).marks.get(&ballot.mark);
         voters.len() >= network.majority()
             && (standing == Some(&Standing::Copied) || !voters.is_disjoint(&present))
     }

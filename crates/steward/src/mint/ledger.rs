@@ -13,20 +13,20 @@ use shelf_net::{
     roster::{Fact, Row},
     token::{
         Period,
-        slot::{DrawHash, Mark},
+        bundle::{DrawHash, Mark},
     },
 };
 use zeroize::Zeroizing;
 
-use super::{Grant, Standing, old_stops::OldStop, slots::Slots};
+use super::{Grant, Standing, bundles::Bundles, old_stops::OldStop};
 
-/// Whether a ledger has all the slots that its steward has voted for.
+/// Whether a ledger has all the bundles that its steward has voted for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Counts {
     Whole,
     /// It was cut short, or was begun before the steward had caught up and may succeed a lost one.
     Unchecked,
-    /// An earlier ledger had slots for the periods up to this one.
+    /// An earlier ledger had bundles for the periods up to this one.
     LostThrough(Period),
     /// Its steward joined in this period, and has yet to learn what the others had issued by then.
     JoinedIn(Period),
@@ -41,14 +41,15 @@ pub struct Ledger {
     pub(super) old_stops: BTreeMap<PassKey, OldStop>,
     /// Secret token keys, in PKCS #8.
     pub(super) keys: BTreeMap<Period, Zeroizing<Vec<u8>>>,
-    pub(super) drawn: BTreeMap<(Period, PassKey), Slots>,
+    pub(super) drawn: BTreeMap<(Period, PassKey), Bundles>,
     /// Who has been a steward while each period could be drawn.
     pub(super) served: BTreeSet<(Period, ServerId)>,
     /// The last period that a version before 0.6 may have issued for. `None` in a ledger of theirs.
     pub(super) old_through: Option<Period>,
     /// `None` if there has never been a doubt.
     pub(super) counts: Option<Counts>,
-    /// It has every slot that was won before this many amendments. `None` until it has first caught up.
+    /// It has every bundle that was won before this many amendments. `None` until it has
+    /// first caught up.
     pub(super) council: Option<usize>,
 }
 
@@ -78,12 +79,12 @@ impl Ledger {
         self.old_grants.iter().map(|(pass, grant)| Row::after(None, Fact::Grant(*pass, *grant)))
     }
 
-    pub(super) fn slots(&self, period: Period, pass: PassKey) -> &Slots {
-        static NONE: LazyLock<Slots> = LazyLock::new(Slots::default);
+    pub(super) fn bundles(&self, period: Period, pass: PassKey) -> &Bundles {
+        static NONE: LazyLock<Bundles> = LazyLock::new(Bundles::default);
         self.drawn.get(&(period, pass)).unwrap_or(&NONE)
     }
 
-    fn slots_mut(&mut self, period: Period, pass: PassKey) -> &mut Slots {
+    fn bundles_mut(&mut self, period: Period, pass: PassKey) -> &mut Bundles {
         self.drawn.entry((period, pass)).or_default()
     }
 
@@ -91,12 +92,12 @@ impl Ledger {
         self.counts.is_none() && self.keys.is_empty()
     }
 
-    /// The last period for which it may lack slots that its steward voted for.
+    /// The last period for which it may lack bundles that its steward voted for.
     pub(super) fn lost_through(&self) -> Option<Period> {
         if let Counts::LostThrough(period) = self.counts? { Some(period) } else { None }
     }
 
-    /// Has it copy the others' slots before it signs again, as after a restore.
+    /// Has it copy the others' bundles before it signs again, as after a restore.
     pub(super) fn doubt(&mut self) {
         self.counts = Some(Counts::Unchecked);
         // Having lost that record must not make it pass for a ledger from before 0.6.
@@ -119,18 +120,20 @@ impl State for Ledger {
             Record::Key(period, key) => drop(self.keys.insert(period, key)),
             Record::Inherited { period, pass, tokens }
             | Record::Claimed { period, pass, tokens } => {
-                let old = &mut self.slots_mut(period, pass).old;
+                let old = &mut self.bundles_mut(period, pass).old;
                 old.reported = old.reported.max(tokens);
             }
-            Record::Owed { period, pass, tokens } => self.slots_mut(period, pass).old.owed = tokens,
+            Record::Owed { period, pass, tokens } => {
+                self.bundles_mut(period, pass).old.owed = tokens
+            }
             Record::Agreed { period, pass, tokens } => {
-                self.slots_mut(period, pass).old.agreed = tokens
+                self.bundles_mut(period, pass).old.agreed = tokens
             }
             Record::Slot(period, pass, mark, standing) => {
-                self.slots_mut(period, pass).marks.insert(mark, standing);
+                self.bundles_mut(period, pass).marks.insert(mark, standing);
             }
             Record::Votes(period, pass, mark, votes) => {
-                self.slots_mut(period, pass).votes.insert(mark, votes);
+                self.bundles_mut(period, pass).votes.insert(mark, votes);
             }
             Record::Served(period, steward) => _ = self.served.insert((period, steward)),
             Record::OldThrough(period) => self.old_through = Some(period),
@@ -141,9 +144,9 @@ impl State for Ledger {
             Record::Unused(..) | Record::HasAllStops => {}
             Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
-                let slots = self.slots_mut(period, pass);
-                slots.old.counted = slots.old.counted.saturating_add(tokens);
-                slots.signed.extend(draws);
+                let bundles = self.bundles_mut(period, pass);
+                bundles.old.counted = bundles.old.counted.saturating_add(tokens);
+                bundles.signed.extend(draws);
             }
         }
     }
@@ -154,8 +157,8 @@ impl State for Ledger {
             stop.0.iter().map(|(by, signature)| Record::Stop(*pass, *by, *signature))
         });
         let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
-        let drawn =
-            self.drawn.iter().flat_map(|(&(period, pass), Slots { marks, votes, signed, old })| {
+        let drawn = self.drawn.iter().flat_map(
+            |(&(period, pass), Bundles { marks, votes, signed, old })| {
                 let (tokens, draws) = (old.signed(), signed.iter().copied().collect());
                 let counts = [
                     (!signed.is_empty()).then_some(Record::Drawn { period, pass, tokens, draws }),
@@ -172,7 +175,8 @@ impl State for Ledger {
                     .iter()
                     .map(move |(mark, it)| Record::Votes(period, pass, *mark, it.clone()));
                 counts.into_iter().flatten().chain(marks).chain(votes)
-            });
+            },
+        );
         let served = self.served.iter().map(|&(period, steward)| Record::Served(period, steward));
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
         let counts = drawn.chain(served).chain(self.old_through.map(Record::OldThrough));
@@ -194,11 +198,11 @@ mod tests {
         let stored = [&[4, 9][..], &[5; 8], &[6; 16]].concat();
         let mark: Mark = wire::decode(&stored).unwrap();
         assert_eq!((mark.start, mark.end, mark.tag), (4, 9, [5; 8]));
-        let slot = |standing| Record::Slot(period, pass, mark, standing);
+        let bundle = |standing| Record::Slot(period, pass, mark, standing);
         let pinned: [(Record, &[&[u8]]); 5] = [
-            (slot(Standing::Copied), &[&[11, 7], &pass.0.0, &stored, &[0]]),
-            (slot(Standing::Voted), &[&[11, 7], &pass.0.0, &stored, &[1]]),
-            (slot(Standing::Won), &[&[11, 7], &pass.0.0, &stored, &[2]]),
+            (bundle(Standing::Copied), &[&[11, 7], &pass.0.0, &stored, &[0]]),
+            (bundle(Standing::Voted), &[&[11, 7], &pass.0.0, &stored, &[1]]),
+            (bundle(Standing::Won), &[&[11, 7], &pass.0.0, &stored, &[2]]),
             (Record::Served(period, wire::decode(&[2; 32]).unwrap()), &[&[12, 7], &[2; 32]]),
             (Record::OldThrough(period), &[&[13, 7]]),
         ];

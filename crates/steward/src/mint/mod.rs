@@ -1,5 +1,6 @@
 //! A steward's part in rationed passes: it signs tokens blind, within each pass's allowance.
 
+mod bundles;
 mod copying;
 mod councils;
 mod drawing;
@@ -7,7 +8,6 @@ mod ledger;
 mod old_stops;
 mod pages;
 mod proofs;
-mod slots;
 
 use std::{
     collections::BTreeMap,
@@ -37,9 +37,9 @@ use shelf_net::{
 use tokio::sync::{Semaphore, watch};
 
 pub use self::{
+    bundles::Standing,
     ledger::{Counts, Ledger, Record},
-    pages::{AskSlots, SlotsPage},
-    slots::Standing,
+    pages::{AskBundles, BundlesPage},
 };
 use crate::steward::Desk;
 

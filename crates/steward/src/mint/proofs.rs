@@ -1,4 +1,4 @@
-//! A steward keeps a majority's votes for each slot. So one ledger can show the others that it was won.
+//! A steward keeps a majority's votes for each bundle. So one ledger can prove that it was won.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,7 @@ use shelf_net::{
     identity::{Contact, ServerId},
     roster::Network,
     rpc::{Call, Router},
-    token::slot::{Ballot, Mark},
+    token::bundle::{Ballot, Mark},
 };
 
 use super::{
@@ -22,14 +22,14 @@ use super::{
 };
 
 /// With the most stewards, their votes take about 700 KB.
-const SLOTS_MAX: usize = 500;
+const BUNDLES_MAX: usize = 500;
 
-/// Who is known to vote for each slot.
+/// Who is known to vote for each bundle.
 pub(super) type Voters = BTreeMap<(Key, Mark), BTreeSet<ServerId>>;
 
 type Votes = BTreeMap<ServerId, Signature>;
 
-/// Asks a steward for its own and the others' votes for each slot. It answers only stewards.
+/// Asks a steward for its own and the others' votes for each bundle. It answers only stewards.
 #[derive(Serialize, Deserialize)]
 struct AskVotes(Vec<(Key, Mark)>);
 
@@ -40,15 +40,15 @@ impl Call for AskVotes {
 
 impl Mint {
     pub(super) fn proof_route(self: &Arc<Self>, router: &mut Router) {
-        let answer = async |mint: Arc<Self>, peer, AskVotes(slots)| {
+        let answer = async |mint: Arc<Self>, peer, AskVotes(bundles)| {
             mint.directory.network().steward(&peer)?;
             let ledger = mint.ledger.lock().await;
             let kept = |((period, pass), mark)| {
-                let slots = ledger.state().slots(period, pass);
-                let is_ours = slots.marks.get(&mark) >= Some(&Standing::Voted);
-                (slots.votes_for(&mark), is_ours.then_some(Ballot { period, pass, mark }))
+                let bundles = ledger.state().bundles(period, pass);
+                let is_ours = bundles.marks.get(&mark) >= Some(&Standing::Voted);
+                (bundles.votes_for(&mark), is_ours.then_some(Ballot { period, pass, mark }))
             };
-            let kept = Vec::from_iter(slots.into_iter().take(SLOTS_MAX).map(kept));
+            let kept = Vec::from_iter(bundles.into_iter().take(BUNDLES_MAX).map(kept));
             drop(ledger);
             let identity = mint.identity.clone();
             let with_ours = move |(mut votes, ballot): (Votes, Option<Ballot>)| {
@@ -62,7 +62,7 @@ impl Mint {
     }
 
     /// Former stewards are a majority only until we have caught up with them, so that they can make
-    /// up no slot later.
+    /// up no bundle later.
     pub(super) async fn first_council_to_believe(&self, network: &Network) -> usize {
         let (ledger, me) = (self.ledger.lock().await, ServerId::of(&self.identity));
         let joined = joined_at(network, &me).filter(|_| ledger.state().lost_through().is_none());
@@ -70,8 +70,9 @@ impl Mint {
         ledger.state().council.unwrap_or(forerunners)
     }
 
-    /// Of the slots that others vote for and we do not, those with a majority, and whether any has none.
-    pub(super) async fn won_slots(
+    /// Of the bundles that others vote for and we do not, those with a majority, and whether
+    /// any has none.
+    pub(super) async fn won_bundles(
         &self,
         councils: &Councils<'_>,
         since: usize,
@@ -93,36 +94,37 @@ impl Mint {
         for (id, steward) in &stewards {
             let open = voters.iter().filter(|it| it.1.contains(id) && !is_won(it.1));
             let open = Vec::from_iter(open.map(|it| *it.0));
-            for (slot, votes) in self.fetch_votes(steward, &open, &ids).await {
-                voters.entry(slot).or_default().extend(votes.into_keys());
+            for (bundle, votes) in self.fetch_votes(steward, &open, &ids).await {
+                voters.entry(bundle).or_default().extend(votes.into_keys());
             }
         }
         let has_doubts = voters.extract_if(.., |_, it| !is_won(it)).count() > 0;
         (voters, has_doubts)
     }
 
-    /// Saves the present stewards' votes for each slot that we vote for, until those are a majority.
-    /// A slot that was copied, or won on version 0.6 or among former stewards, has too few.
+    /// Saves the present stewards' votes for each bundle that we vote for, until those are a majority.
+    /// A bundle that was copied, or won on version 0.6 or among former stewards, has too few.
     pub(super) async fn gather_votes(&self, network: &Network, ledgers: &Ledgers) -> Option<()> {
         let me = ServerId::of(&self.identity);
         let others = network.stewards.iter().filter(|it| it.id != me);
         let ids = BTreeSet::from_iter(others.clone().map(|it| it.id));
         for (steward, page) in others.filter_map(|it| Some((it, ledgers.get(&it.id)?))) {
             let mut wanted = Vec::new();
-            for (key, slots) in &self.ledger.lock().await.state().drawn {
+            for (key, bundles) in &self.ledger.lock().await.state().drawn {
                 let is_short = |mark: &Mark| {
-                    let votes = slots.votes_for(mark);
+                    let votes = bundles.votes_for(mark);
                     let present = votes.keys().filter(|it| ids.contains(it)).count();
                     present + 1 < network.majority() && !votes.contains_key(&steward.id)
                 };
-                let ours = slots.marks.iter().filter(|it| *it.1 >= Standing::Voted).map(|it| it.0);
+                let ours =
+                    bundles.marks.iter().filter(|it| *it.1 >= Standing::Voted).map(|it| it.0);
                 let short = ours.filter(|it| is_short(it) && page.votes_for(key, it));
                 wanted.extend(short.map(|it| (*key, *it)));
             }
             let found = self.fetch_votes(steward, &wanted, &ids).await;
             let mut ledger = self.ledger.lock().await;
             let record = |(((period, pass), mark), mut votes): ((Key, Mark), Votes)| {
-                votes.extend(ledger.state().slots(period, pass).votes_for(&mark));
+                votes.extend(ledger.state().bundles(period, pass).votes_for(&mark));
                 Record::Votes(period, pass, mark, votes.into_iter().collect())
             };
             let records = found.into_iter().filter(|it| !it.1.is_empty()).map(record).collect();
@@ -131,16 +133,16 @@ impl Mint {
         Some(())
     }
 
-    /// The votes of `stewards` that it can show, for as many of the `slots` as it answers for.
+    /// The votes of `stewards` that it can show, for as many of the `bundles` as it answers for.
     async fn fetch_votes(
         &self,
         from: &Contact,
-        slots: &[(Key, Mark)],
+        bundles: &[(Key, Mark)],
         stewards: &BTreeSet<ServerId>,
     ) -> Vec<((Key, Mark), Votes)> {
         let mut found = Vec::new();
-        for slots in slots.chunks(SLOTS_MAX) {
-            let ask = AskVotes(slots.to_vec());
+        for bundles in bundles.chunks(BUNDLES_MAX) {
+            let ask = AskVotes(bundles.to_vec());
             let Ok(Some(mut votes)) = self.peers.call(from, &ask, PATIENCE).await else { break };
             let stewards = stewards.clone();
             let verify = move || {
@@ -150,7 +152,7 @@ impl Mint {
                 }
                 votes
             };
-            found.extend(slots.iter().copied().zip(self.host.blocking(verify).await));
+            found.extend(bundles.iter().copied().zip(self.host.blocking(verify).await));
         }
         found
     }

@@ -149,7 +149,7 @@ fn a_home_of_version_0_3_publishes_after_an_upgrade_while_two_stewards_are_down(
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = new_pass(&cluster, 4).await;
         let mut wallet =
-            super::slots::without_records(&Home::new(&cluster, &pass).await.stop(), 4..);
+            super::bundles::without_records(&Home::new(&cluster, &pass).await.stop(), 4..);
         cluster.stewards[1..].iter().for_each(|it| it.machine.kill());
         for _ in 0..2 {
             let home = Home::open(&cluster, &pass, wallet).await;

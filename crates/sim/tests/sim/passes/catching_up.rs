@@ -14,8 +14,8 @@ use shelf_server::{
 use shelf_sim::{ClusterSpec, World};
 
 use super::{
+    bundles::{as_an_old_ledger, without_records},
     restores::{drawn_by_a_new_home, grant},
-    slots::{as_an_old_ledger, without_records},
     stewards::{candidate, change},
     *,
 };
@@ -216,7 +216,7 @@ fn a_backup_gets_back_on_a_slow_lane_what_its_home_drew_on_a_fast_one() {
     });
 }
 
-/// B1281. The slot names the keys of the stewards who served when it was drawn.
+/// B1281. The bundle names the keys of the stewards who served when it was drawn.
 #[test]
 fn a_backup_gets_back_what_its_home_drew_before_a_change_of_stewards() {
     World::run(7, async |world| {

@@ -8,9 +8,9 @@ use shelf_server::steward::Order;
 use shelf_sim::{ClusterSpec, World, cluster::SimSteward};
 
 use super::{
+    bundles::without_records,
     handovers::{cards, order},
     restores::grant,
-    slots::without_records,
     stewards::candidate,
     *,
 };

@@ -1,6 +1,7 @@
 //! Rationed passes (R22): what a reporter gets, what a thief gets, and what the stewards learn.
 
 mod absences;
+mod bundles;
 mod catching_up;
 mod circuits;
 mod handovers;
@@ -14,7 +15,6 @@ mod posts;
 mod reporters;
 mod restores;
 mod seats;
-mod slots;
 mod slow_lines;
 mod stewards;
 mod stops;

@@ -135,7 +135,7 @@ fn one_stewards_false_count_gives_a_restored_one_no_more_to_sign() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let (pass, liar) = (new_pass(&cluster, 4).await, &cluster.stewards[1]);
-        super::slots::as_an_old_ledger(liar, &pass, 1000).await;
+        super::bundles::as_an_old_ledger(liar, &pass, 1000).await;
         let period = Period::at(liar.machine.host().unix_time());
         restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
         let thief = super::thieves::Thief::at(&cluster, &cluster.servers[0]);

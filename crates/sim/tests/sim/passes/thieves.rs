@@ -11,8 +11,8 @@ use shelf_net::{
     rpc::Peers,
     token::{
         Issuer, Payment, Period, Token,
+        bundle::{Bundle, Claim, draw_hash},
         draw::{Account, Draw},
-        slot::{Claim, Slot, draw_hash},
         witness::{TokenId, Voucher},
     },
 };
@@ -93,8 +93,8 @@ impl<'a> Thief<'a> {
             let next = Vec::from_iter(next.filter_map(|(to, it)| Some((to, it.pop_front()?))));
             let pieces =
                 next.iter().map(|(to, it)| (to.key_id(), vec![draw_hash(&it.1.messages())]));
-            let slot = Slot { places: place..place + 1, tag: [0; 8], pieces: pieces.collect() };
-            let mut claim = Claim { slot, votes: Vec::new() };
+            let bundle = Bundle { places: place..place + 1, tag: [0; 8], pieces: pieces.collect() };
+            let mut claim = Claim { slot: bundle, votes: Vec::new() };
             for issuer in &issuers {
                 let vote =
                     self.ask(issuer, pass, Some((claim.clone(), place)), Vec::new()).await.vote;

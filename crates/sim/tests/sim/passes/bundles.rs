@@ -1,4 +1,4 @@
-//! Homes share an allowance slot by slot, through races, lost homes and changes of stewards.
+//! Homes share an allowance bundle by bundle, through races, lost homes and changes of stewards.
 
 use std::collections::BTreeMap;
 
@@ -289,7 +289,7 @@ fn records(file: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// Restarts a steward with a ledger of version 0.5, which has counted `tokens` and has no slots.
+/// Restarts a steward with a ledger of version 0.5, which has counted `tokens` and has no bundles.
 pub(super) async fn as_an_old_ledger(steward: &SimSteward, pass: &Pass, tokens: u32) {
     let (old, host) = (without_records(&steward.ledger.lock(), 11..), steward.machine.restart());
     *steward.ledger.lock() = old;
@@ -307,7 +307,7 @@ fn what_version_0_5_drew_counts_as_used_and_gets_a_signature_that_it_lacked() {
         let pass = new_pass(&cluster, 20).await;
         cluster.stewards[2].machine.kill();
         let wallet = without_records(&draw(&cluster, &pass, Vec::new()).await.1, 13..);
-        // None may copy a slot from another, since version 0.5 had none.
+        // None may copy a bundle from another, since version 0.5 had none.
         cluster.stewards.iter().for_each(|it| it.machine.kill());
         for (steward, tokens) in cluster.stewards.iter().zip([20, 20, 0]) {
             as_an_old_ledger(steward, &pass, tokens).await;

@@ -1,6 +1,6 @@
 //! What a steward votes for and signs of one pass's allowance in one period. It reads no clock.
 //!
-//! A slot names its blinded tokens for every key of its time, so under those keys no restore can
+//! A bundle names its blinded tokens for every key of its time, so under those keys no restore can
 //! make a steward sign others. A later key signs whatever it is first sent for each piece.
 
 use std::{
@@ -16,11 +16,11 @@ use shelf_net::{
     identity::ServerId,
     token::{
         KeyId,
-        slot::{DrawHash, Mark, PIECE_TOKENS, SLOT_TOKENS_MAX, Slot, draw_hash},
+        bundle::{BUNDLE_TOKENS_MAX, Bundle, DrawHash, Mark, PIECE_TOKENS, draw_hash},
     },
 };
 
-/// What a steward knows of a slot. It only rises.
+/// What a steward knows of a bundle. It only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     /// Another steward had it when this one joined or was restored.
@@ -31,11 +31,11 @@ pub enum Standing {
 }
 
 #[derive(Default)]
-pub(super) struct Slots {
+pub(super) struct Bundles {
     pub marks: BTreeMap<Mark, Standing>,
-    /// The other stewards' votes for the slots that we vote for.
+    /// The other stewards' votes for the bundles that we vote for.
     pub votes: BTreeMap<Mark, Vec<(ServerId, Signature)>>,
-    /// What has been signed that no slot names: pieces, their tokens, and their places.
+    /// What has been signed that no bundle names: pieces, their tokens, and their places.
     pub signed: BTreeSet<DrawHash>,
     pub old: Old,
 }
@@ -57,7 +57,7 @@ pub(super) struct Old {
 pub(super) struct Signing {
     /// For each token, whether it is signed. Empty for a refusal.
     pub signs: Vec<bool>,
-    /// For [`Slots::signed`].
+    /// For [`Bundles::signed`].
     pub hashes: Vec<DrawHash>,
     /// For [`Old::counted`].
     pub old_tokens: u32,
@@ -73,12 +73,12 @@ impl Old {
     }
 }
 
-impl Slots {
+impl Bundles {
     pub fn votes_for(&self, mark: &Mark) -> BTreeMap<ServerId, Signature> {
         self.votes.get(mark).into_iter().flatten().copied().collect()
     }
 
-    /// The places that it gives to no new slot, ascending.
+    /// The places that it gives to no new bundle, ascending.
     pub fn taken(&self) -> Vec<Range<u32>> {
         let mut taken: Vec<Range<u32>> = Vec::new();
         for places in
@@ -99,7 +99,7 @@ impl Slots {
         allowance: u32,
         is_won: impl Fn(bool) -> bool,
     ) -> Option<Standing> {
-        let near = Mark::before(mark.start.saturating_sub(SLOT_TOKENS_MAX as u32));
+        let near = Mark::before(mark.start.saturating_sub(BUNDLE_TOKENS_MAX as u32));
         let near = self.marks.range(near..Mark::before(mark.end));
         let rival =
             near.filter(|(it, _)| it.end > mark.start && **it != mark).map(|it| *it.1).max();
@@ -112,14 +112,20 @@ impl Slots {
         won.or(votes.then_some(Standing::Voted)).max(own.filter(|_| votes))
     }
 
-    /// For whole pieces of a slot that is won, from the place `first`.
-    pub fn sign(&self, slot: &Slot, key: KeyId, first: u32, blinded: &[Bytes]) -> Option<Signing> {
-        let skipped = first.checked_sub(slot.places.start)? as usize;
-        if !skipped.is_multiple_of(PIECE_TOKENS) || skipped + blinded.len() > slot.places.len() {
+    /// For whole pieces of a bundle that is won, from the place `first`.
+    pub fn sign(
+        &self,
+        bundle: &Bundle,
+        key: KeyId,
+        first: u32,
+        blinded: &[Bytes],
+    ) -> Option<Signing> {
+        let skipped = first.checked_sub(bundle.places.start)? as usize;
+        if !skipped.is_multiple_of(PIECE_TOKENS) || skipped + blinded.len() > bundle.places.len() {
             return None;
         }
         let (mut signing, mut pieces) = (Signing::default(), blinded.chunks(PIECE_TOKENS));
-        if let Some(named) = slot.pieces_for(key) {
+        if let Some(named) = bundle.pieces_for(key) {
             let mut named = named.iter().skip(skipped / PIECE_TOKENS);
             signing.signs = vec![true; blinded.len()];
             return pieces.all(|piece| named.next() == Some(&draw_hash(piece))).then_some(signing);
@@ -182,49 +188,57 @@ mod tests {
         wire::decode(&[byte; 8]).unwrap()
     }
 
-    fn slot(places: Range<u32>, of: u8) -> Slot {
+    fn bundle(places: Range<u32>, of: u8) -> Bundle {
         let pieces = tokens(of, places.len() as u8).chunks(PIECE_TOKENS).map(draw_hash).collect();
-        Slot { places, tag: [0; 8], pieces: vec![(key(1), pieces)] }
+        Bundle { places, tag: [0; 8], pieces: vec![(key(1), pieces)] }
     }
 
     #[test]
     fn a_place_gets_one_vote_and_is_won_once() {
-        let (mut slots, [ours, rival]) =
-            (Slots::default(), [0..20, 19..30].map(|it| slot(it, 1).mark()));
-        assert_eq!(slots.judge(ours, 19, |_| false), None);
-        assert_eq!(slots.judge(ours, 40, |_| false), Some(Standing::Voted));
-        slots.marks.insert(ours, Standing::Voted);
-        assert_eq!(slots.judge(ours, 0, |_| false), Some(Standing::Voted));
-        assert_eq!(slots.judge(rival, 40, |votes| votes), None);
-        assert_eq!(slots.judge(rival, 0, |_| true), Some(Standing::Won));
-        slots.marks.insert(rival, Standing::Won);
-        assert_eq!(slots.judge(ours, 40, |_| true), Some(Standing::Voted));
-        assert_eq!(slots.taken().pop(), Some(0..30));
+        let (mut bundles, [ours, rival]) =
+            (Bundles::default(), [0..20, 19..30].map(|it| bundle(it, 1).mark()));
+        assert_eq!(bundles.judge(ours, 19, |_| false), None);
+        assert_eq!(bundles.judge(ours, 40, |_| false), Some(Standing::Voted));
+        bundles.marks.insert(ours, Standing::Voted);
+        assert_eq!(bundles.judge(ours, 0, |_| false), Some(Standing::Voted));
+        assert_eq!(bundles.judge(rival, 40, |votes| votes), None);
+        assert_eq!(bundles.judge(rival, 0, |_| true), Some(Standing::Won));
+        bundles.marks.insert(rival, Standing::Won);
+        assert_eq!(bundles.judge(ours, 40, |_| true), Some(Standing::Voted));
+        assert_eq!(bundles.taken().pop(), Some(0..30));
     }
 
     #[test]
-    fn a_key_signs_the_tokens_that_a_slot_names_or_else_each_piece_once() {
-        let (mut slots, slot) = (Slots::default(), slot(4..24, 1));
-        let count = |slots: &Slots, by, first, blinded: &[Bytes]| {
-            Some(slots.sign(&slot, key(by), first, blinded)?.signs.iter().filter(|it| **it).count())
+    fn a_key_signs_the_tokens_that_a_bundle_names_or_else_each_piece_once() {
+        let (mut bundles, bundle) = (Bundles::default(), bundle(4..24, 1));
+        let count = |bundles: &Bundles, by, first, blinded: &[Bytes]| {
+            Some(
+                bundles
+                    .sign(&bundle, key(by), first, blinded)?
+                    .signs
+                    .iter()
+                    .filter(|it| **it)
+                    .count(),
+            )
         };
-        assert_eq!(count(&slots, 1, 20, &tokens(1, 20)[16..]), Some(4));
-        assert_eq!(count(&slots, 1, 4, &tokens(2, 20)), None);
+        assert_eq!(count(&bundles, 1, 20, &tokens(1, 20)[16..]), Some(4));
+        assert_eq!(count(&bundles, 1, 4, &tokens(2, 20)), None);
         for (first, len) in [(3, 1), (5, 1), (4, 21), (20, 5), (u32::MAX, 1)] {
-            assert_eq!(count(&slots, 2, first, &tokens(2, len)), None);
+            assert_eq!(count(&bundles, 2, first, &tokens(2, len)), None);
         }
-        slots.signed.extend(slots.sign(&slot, key(2), 4, &tokens(2, 20)).unwrap().hashes);
-        assert_eq!(count(&slots, 2, 4, &[&tokens(2, 5)[..], &tokens(3, 15)].concat()), Some(5));
+        bundles.signed.extend(bundles.sign(&bundle, key(2), 4, &tokens(2, 20)).unwrap().hashes);
+        assert_eq!(count(&bundles, 2, 4, &[&tokens(2, 5)[..], &tokens(3, 15)].concat()), Some(5));
     }
 
     #[test]
-    fn old_tokens_and_slots_never_share_a_place() {
-        let mut slots = Slots { old: Old { counted: 4, ..Old::default() }, ..Slots::default() };
-        assert_eq!(slots.judge(slot(3..8, 1).mark(), 20, |_| true), None);
-        slots.marks.insert(slot(8..20, 1).mark(), Standing::Won);
+    fn old_tokens_and_bundles_never_share_a_place() {
+        let mut bundles =
+            Bundles { old: Old { counted: 4, ..Old::default() }, ..Bundles::default() };
+        assert_eq!(bundles.judge(bundle(3..8, 1).mark(), 20, |_| true), None);
+        bundles.marks.insert(bundle(8..20, 1).mark(), Standing::Won);
         assert!(
-            slots.sign_old(&tokens(1, 4), 20).is_some()
-                && slots.sign_old(&tokens(1, 5), 20).is_none()
+            bundles.sign_old(&tokens(1, 4), 20).is_some()
+                && bundles.sign_old(&tokens(1, 5), 20).is_none()
         );
     }
 }

@@ -1,6 +1,6 @@
-//! An allowance is a row of places, one for each token. A *slot* is a run of them that one batch takes.
+//! An allowance is a row of places, one for each token. A *bundle* is one batch's run of them.
 //!
-//! A steward votes for one slot in each place. With a majority's votes, any steward signs the batch,
+//! A steward votes for one bundle in each place. With a majority's votes, any steward signs the batch,
 //! and needs no count. So homes that share a pass never split the stewards' signatures between them.
 
 use std::ops::Range;
@@ -15,9 +15,9 @@ use crate::{
     wire,
 };
 
-/// The most tokens in one slot.
-pub const SLOT_TOKENS_MAX: usize = 128;
-/// A slot can be signed in pieces of this many tokens. That is 4 KB, which a slow lane carries in
+/// The most tokens in one bundle.
+pub const BUNDLE_TOKENS_MAX: usize = 128;
+/// A bundle can be signed in pieces of this many tokens. That is 4 KB, which a slow lane carries in
 /// seconds.
 pub const PIECE_TOKENS: usize = 16;
 const LABEL: &str = "lanternshelf 6 slot vote";
@@ -27,15 +27,15 @@ pub type DrawHash = [u8; 16];
 
 /// A batch's places, and what it is made of.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Slot {
+pub struct Bundle {
     pub places: Range<u32>,
-    /// Lets a backup of the home know the slot for its own.
+    /// Lets a backup of the home know the bundle for its own.
     pub tag: [u8; 8],
     /// For each key of the time, the hash of each piece as it is blinded for that key.
     pub pieces: Vec<(KeyId, Vec<DrawHash>)>,
 }
 
-/// All that a steward keeps of a [`Slot`].
+/// All that a steward keeps of a [`Bundle`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub start: u32,
@@ -44,10 +44,10 @@ pub struct Mark {
     digest: [u8; 16],
 }
 
-/// A slot with the votes that it has so far.
+/// A bundle with the votes that it has so far.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Claim {
-    pub slot: Slot,
+    pub slot: Bundle,
     pub votes: Vec<(ServerId, Signature)>,
 }
 
@@ -67,20 +67,20 @@ fn short_hash(label: &str, value: &impl Serialize) -> [u8; 16] {
     *blake3::derive_key(label, &wire::encode(value)).first_chunk().expect("a hash has 32 bytes")
 }
 
-impl Slot {
+impl Bundle {
     pub fn mark(&self) -> Mark {
         let digest = short_hash("lanternshelf 6 slot", self);
         Mark { start: self.places.start, end: self.places.end, tag: self.tag, digest }
     }
 
-    /// `None` if `key` came later than the slot.
+    /// `None` if `key` came later than the bundle.
     pub fn pieces_for(&self, key: KeyId) -> Option<&[DrawHash]> {
         self.pieces.iter().find(|(id, _)| *id == key).map(|(_, hashes)| &hashes[..])
     }
 }
 
 impl Mark {
-    /// Lower than every slot that starts at `start`.
+    /// Lower than every bundle that starts at `start`.
     pub fn before(start: u32) -> Self {
         Self { start, ..Self::default() }
     }
@@ -90,7 +90,7 @@ impl Mark {
     }
 
     pub fn is_sound(&self) -> bool {
-        (1..=SLOT_TOKENS_MAX).contains(&self.places().len())
+        (1..=BUNDLE_TOKENS_MAX).contains(&self.places().len())
     }
 }
 
