@@ -8,7 +8,7 @@ use shelf_net::{
     token::{
         Issuer, Period,
         blind::Blinded,
-        bundle::{Bundle, Claim, Mark, PIECE_TOKENS, draw_hash},
+        bundle::{Bundle, BundleName, Claim, PIECE_TOKENS, draw_hash},
     },
     wire,
 };
@@ -40,14 +40,14 @@ pub(super) fn seed_of(seed: &Seed, places: &Range<u32>, bundle_tag: [u8; 8]) -> 
     seeds.take(SEEDS_MAX).find(|it| tag(it, places) == bundle_tag)
 }
 
-/// Makes `batch` that of the bundle `mark`, which names only the keys that were listed at its time.
-pub(super) fn fit(mut batch: Batch, mark: Mark) -> Option<Batch> {
+/// Makes `batch` that of the bundle `name`, which names only the keys that were listed at its time.
+pub(super) fn fit(mut batch: Batch, name: BundleName) -> Option<Batch> {
     let bundle = &mut batch.claim.as_mut()?.slot;
     let all = std::mem::take(&mut bundle.pieces);
     let fits = (1..1u32 << all.len()).rev().any(|chosen| {
         let named = all.iter().enumerate().filter(|(index, _)| chosen >> index & 1 == 1);
         bundle.pieces = named.map(|it| it.1.clone()).collect();
-        bundle.mark() == mark
+        bundle.name() == name
     });
     fits.then_some(batch)
 }

@@ -8,7 +8,7 @@ use shelf_net::{
     time::sleep,
     token::{
         Issuer,
-        bundle::{Ballot, Claim, Mark},
+        bundle::{Ballot, BundleName, Claim},
         draw::{self, Draw},
     },
 };
@@ -45,7 +45,7 @@ enum Heard {
     /// It is asked nothing more in this round.
     Nothing,
     /// With the bundles that were drawn before the pass was stopped.
-    NotGranted(Vec<Mark>),
+    NotGranted(Vec<BundleName>),
     Account(draw::Account),
 }
 
@@ -108,8 +108,8 @@ impl<'a> Round<'a> {
     async fn complete_own(&mut self) -> io::Result<()> {
         let own = self.own_bundles_elsewhere().await;
         self.complete_all().await?;
-        for mark in own {
-            self.take(mark.places(), Some(mark)).await?;
+        for name in own {
+            self.take(name.places(), Some(name)).await?;
         }
         Ok(())
     }
@@ -170,24 +170,24 @@ impl<'a> Round<'a> {
     }
 
     /// The bundles that this home's seed gives and that it lacks, as when it is an older backup.
-    async fn own_bundles_elsewhere(&self) -> Vec<Mark> {
+    async fn own_bundles_elsewhere(&self) -> Vec<BundleName> {
         let (pass, period) = (self.wallet.pass.key(), self.issuers.period);
         let saved = self.wallet.saved.lock().await;
         let Some(seed) = saved.state().seeds.get(&(pass, period)) else { return Vec::new() };
         let claims = saved.state().batches_of(pass, period).filter_map(|it| it.1.claim.as_ref());
         let mut tags = BTreeSet::from_iter(claims.map(|it| it.slot.tag));
-        let marks = self.heard.iter().flat_map(|it| match it {
+        let names = self.heard.iter().flat_map(|it| match it {
             Heard::Nothing => &[][..],
-            Heard::NotGranted(marks) | Heard::Account(draw::Account { marks, .. }) => marks,
+            Heard::NotGranted(names) | Heard::Account(draw::Account { marks: names, .. }) => names,
         });
-        let is_own = |it: &Mark| batch::seed_of(seed, &it.places(), it.tag).is_some();
-        let own = marks.filter(|it| is_own(it) && tags.insert(it.tag));
+        let is_own = |it: &BundleName| batch::seed_of(seed, &it.places(), it.tag).is_some();
+        let own = names.filter(|it| is_own(it) && tags.insert(it.tag));
         own.copied().collect()
     }
 
     /// The batch is saved before it is sent, so that a draw whose reply is lost can be repeated.
     /// An `earlier` bundle is made again for the stewards of its time, whose keys it names.
-    async fn take(&mut self, places: Range<u32>, earlier: Option<Mark>) -> io::Result<()> {
+    async fn take(&mut self, places: Range<u32>, earlier: Option<BundleName>) -> io::Result<()> {
         let (wallet, period, issuers) =
             (self.wallet, self.issuers.period, self.issuers.all.clone());
         let seed =
@@ -199,9 +199,9 @@ impl<'a> Round<'a> {
         let (roster, network) = (directory.current(), directory.network());
         let make = move || {
             let make = |issuers: &[Issuer]| batch::make(&seed, period, places.clone(), issuers);
-            let again = earlier.and_then(|mark| {
+            let again = earlier.and_then(|name| {
                 let sets = Issuer::all_ever(&roster, &network, period);
-                sets.iter().find_map(|it| batch::fit(make(it).0, mark))
+                sets.iter().find_map(|it| batch::fit(make(it).0, name))
             });
             again.map_or_else(|| make(&issuers), |it| (it, Vec::new()))
         };
@@ -365,7 +365,7 @@ impl<'a> Round<'a> {
         self.ask(requests, batch.claim.clone().map(|it| (it, batch.first))).await;
         let claim = batch.claim.as_mut()?;
         let ballot =
-            Ballot { period: batch.period, pass: self.wallet.pass.key(), mark: claim.slot.mark() };
+            Ballot { period: batch.period, pass: self.wallet.pass.key(), mark: claim.slot.name() };
         let had = claim.votes.len();
         for steward in stewards {
             let (id, vote) = (

@@ -37,7 +37,7 @@ pub struct Bundle {
 
 /// All that a steward keeps of a [`Bundle`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
+pub struct BundleName {
     pub start: u32,
     pub end: u32,
     pub tag: [u8; 8],
@@ -56,7 +56,7 @@ pub struct Claim {
 pub struct Ballot {
     pub period: Period,
     pub pass: PassKey,
-    pub mark: Mark,
+    pub mark: BundleName,
 }
 
 pub fn draw_hash(blinded: &[Bytes]) -> DrawHash {
@@ -68,9 +68,9 @@ fn short_hash(label: &str, value: &impl Serialize) -> [u8; 16] {
 }
 
 impl Bundle {
-    pub fn mark(&self) -> Mark {
+    pub fn name(&self) -> BundleName {
         let digest = short_hash("lanternshelf 6 slot", self);
-        Mark { start: self.places.start, end: self.places.end, tag: self.tag, digest }
+        BundleName { start: self.places.start, end: self.places.end, tag: self.tag, digest }
     }
 
     /// `None` if `key` came later than the bundle.
@@ -79,7 +79,7 @@ impl Bundle {
     }
 }
 
-impl Mark {
+impl BundleName {
     /// Lower than every bundle that starts at `start`.
     pub fn before(start: u32) -> Self {
         Self { start, ..Self::default() }

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use super::{
     Issuer, KeyId, Period,
-    bundle::{BUNDLE_TOKENS_MAX, Claim, Mark},
+    bundle::{BUNDLE_TOKENS_MAX, BundleName, Claim},
 };
 use crate::{identity::Identity, rpc::Call, wire};
 
@@ -63,7 +63,7 @@ pub struct Account {
     /// The places that it gives to no new bundle.
     pub taken: Vec<Range<u32>>,
     /// The bundles that it knows, if it was asked for nothing else.
-    pub marks: Vec<Mark>,
+    pub marks: Vec<BundleName>,
     /// The secret half of the period's permit key.
     pub permit_seed: [u8; 32],
     pub vote: Option<Signature>,
@@ -140,7 +140,7 @@ impl DrawKey {
             Question::Time => true,
             Question::Tokens(request) => {
                 request.blinded.len() <= BUNDLE_TOKENS_MAX
-                    && request.claim.iter().all(|(claim, _)| claim.slot.mark().is_sound())
+                    && request.claim.iter().all(|(claim, _)| claim.slot.name().is_sound())
                     && request.stamp.covers(&channel.subject(request))
             }
         };

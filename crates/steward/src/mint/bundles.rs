@@ -16,7 +16,7 @@ use shelf_net::{
     identity::ServerId,
     token::{
         KeyId,
-        bundle::{BUNDLE_TOKENS_MAX, Bundle, DrawHash, Mark, PIECE_TOKENS, draw_hash},
+        bundle::{BUNDLE_TOKENS_MAX, Bundle, BundleName, DrawHash, PIECE_TOKENS, draw_hash},
     },
 };
 
@@ -32,9 +32,9 @@ pub enum Standing {
 
 #[derive(Default)]
 pub(super) struct Bundles {
-    pub marks: BTreeMap<Mark, Standing>,
+    pub names: BTreeMap<BundleName, Standing>,
     /// The other stewards' votes for the bundles that we vote for.
-    pub votes: BTreeMap<Mark, Vec<(ServerId, Signature)>>,
+    pub votes: BTreeMap<BundleName, Vec<(ServerId, Signature)>>,
     /// What has been signed that no bundle names: pieces, their tokens, and their places.
     pub signed: BTreeSet<DrawHash>,
     pub old: Old,
@@ -74,15 +74,15 @@ impl Old {
 }
 
 impl Bundles {
-    pub fn votes_for(&self, mark: &Mark) -> BTreeMap<ServerId, Signature> {
-        self.votes.get(mark).into_iter().flatten().copied().collect()
+    pub fn votes_for(&self, name: &BundleName) -> BTreeMap<ServerId, Signature> {
+        self.votes.get(name).into_iter().flatten().copied().collect()
     }
 
     /// The places that it gives to no new bundle, ascending.
     pub fn taken(&self) -> Vec<Range<u32>> {
         let mut taken: Vec<Range<u32>> = Vec::new();
         for places in
-            std::iter::once(0..self.old.drawn()).chain(self.marks.keys().map(Mark::places))
+            std::iter::once(0..self.old.drawn()).chain(self.names.keys().map(BundleName::places))
         {
             match taken.last_mut().filter(|last| places.start <= last.end) {
                 Some(last) => last.end = last.end.max(places.end),
@@ -95,19 +95,19 @@ impl Bundles {
     /// `None` for a refusal, and otherwise it votes. `is_won` is given whether it does.
     pub fn judge(
         &self,
-        mark: Mark,
+        name: BundleName,
         allowance: u32,
         is_won: impl Fn(bool) -> bool,
     ) -> Option<Standing> {
-        let near = Mark::before(mark.start.saturating_sub(BUNDLE_TOKENS_MAX as u32));
-        let near = self.marks.range(near..Mark::before(mark.end));
+        let near = BundleName::before(name.start.saturating_sub(BUNDLE_TOKENS_MAX as u32));
+        let near = self.names.range(near..BundleName::before(name.end));
         let rival =
-            near.filter(|(it, _)| it.end > mark.start && **it != mark).map(|it| *it.1).max();
-        let own = self.marks.get(&mark).copied();
-        let is_free = rival.is_none() && self.old.drawn() <= mark.start && mark.end <= allowance;
+            near.filter(|(it, _)| it.end > name.start && **it != name).map(|it| *it.1).max();
+        let own = self.names.get(&name).copied();
+        let is_free = rival.is_none() && self.old.drawn() <= name.start && name.end <= allowance;
         let votes = is_free || own >= Some(Standing::Voted);
         // One steward that votes twice must not get the others to sign twice.
-        let may_win = rival < Some(Standing::Won) && self.old.signed() <= mark.start;
+        let may_win = rival < Some(Standing::Won) && self.old.signed() <= name.start;
         let won = (may_win && is_won(votes)).then_some(Standing::Won);
         won.or(votes.then_some(Standing::Voted)).max(own.filter(|_| votes))
     }
@@ -145,7 +145,7 @@ impl Bundles {
         if self.signed.contains(&draw_hash(blinded)) {
             return Some(Signing { signs: vec![true; blinded.len()], ..Signing::default() });
         }
-        let won = self.marks.iter().filter(|it| *it.1 == Standing::Won).map(|it| it.0.start);
+        let won = self.names.iter().filter(|it| *it.1 == Standing::Won).map(|it| it.0.start);
         let limit = won.fold(allowance.max(self.old.agreed), u32::min);
         let (room, mut signing) = (limit.saturating_sub(self.old.signed()), Signing::default());
         for piece in blinded.chunks(PIECE_TOKENS) {
@@ -196,14 +196,14 @@ mod tests {
     #[test]
     fn a_place_gets_one_vote_and_is_won_once() {
         let (mut bundles, [ours, rival]) =
-            (Bundles::default(), [0..20, 19..30].map(|it| bundle(it, 1).mark()));
+            (Bundles::default(), [0..20, 19..30].map(|it| bundle(it, 1).name()));
         assert_eq!(bundles.judge(ours, 19, |_| false), None);
         assert_eq!(bundles.judge(ours, 40, |_| false), Some(Standing::Voted));
-        bundles.marks.insert(ours, Standing::Voted);
+        bundles.names.insert(ours, Standing::Voted);
         assert_eq!(bundles.judge(ours, 0, |_| false), Some(Standing::Voted));
         assert_eq!(bundles.judge(rival, 40, |votes| votes), None);
         assert_eq!(bundles.judge(rival, 0, |_| true), Some(Standing::Won));
-        bundles.marks.insert(rival, Standing::Won);
+        bundles.names.insert(rival, Standing::Won);
         assert_eq!(bundles.judge(ours, 40, |_| true), Some(Standing::Voted));
         assert_eq!(bundles.taken().pop(), Some(0..30));
     }
@@ -234,8 +234,8 @@ mod tests {
     fn old_tokens_and_bundles_never_share_a_place() {
         let mut bundles =
             Bundles { old: Old { counted: 4, ..Old::default() }, ..Bundles::default() };
-        assert_eq!(bundles.judge(bundle(3..8, 1).mark(), 20, |_| true), None);
-        bundles.marks.insert(bundle(8..20, 1).mark(), Standing::Won);
+        assert_eq!(bundles.judge(bundle(3..8, 1).name(), 20, |_| true), None);
+        bundles.names.insert(bundle(8..20, 1).name(), Standing::Won);
         assert!(
             bundles.sign_old(&tokens(1, 4), 20).is_some()
                 && bundles.sign_old(&tokens(1, 5), 20).is_none()

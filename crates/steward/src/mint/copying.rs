@@ -196,13 +196,13 @@ impl Mint {
                 own.bundles(period, pass),
                 ledgers.values().filter_map(|it| it.slots.rows.get(key)),
             );
-            for mark in BTreeSet::from_iter(rows.clone().flat_map(|it| &it.1)) {
-                let standing = match won.contains_key(&(*key, *mark)) {
+            for name in BTreeSet::from_iter(rows.clone().flat_map(|it| &it.1)) {
+                let standing = match won.contains_key(&(*key, *name)) {
                     true => Some(Standing::Voted),
-                    false => may_have_won(&|it| it.has(key, mark)).then_some(Standing::Copied),
+                    false => may_have_won(&|it| it.has(key, name)).then_some(Standing::Copied),
                 };
-                let risen = standing.filter(|it| mark.is_sound() && Some(it) > own.marks.get(mark));
-                records.extend(risen.map(|it| Record::Slot(period, pass, *mark, it)));
+                let risen = standing.filter(|it| name.is_sound() && Some(it) > own.names.get(name));
+                records.extend(risen.map(|it| Record::Slot(period, pass, *name, it)));
             }
             let is_news = |count: &u32| {
                 *count > own.old.drawn()

@@ -60,11 +60,11 @@ impl Mint {
         let bundles = state.bundles(period, pass);
         let (vote, signing) = match &request.claim {
             Some((claim, first)) => {
-                let ballot = Ballot { period, pass, mark: claim.slot.mark() };
+                let ballot = Ballot { period, pass, mark: claim.slot.name() };
                 let mut votes = self.genuine_votes(state, claim, ballot);
                 let is_won = |with_ours| self.is_won(state, &votes, ballot, with_ours);
                 let standing = bundles.judge(ballot.mark, allowance, is_won);
-                let risen = standing.filter(|it| Some(it) > bundles.marks.get(&ballot.mark));
+                let risen = standing.filter(|it| Some(it) > bundles.names.get(&ballot.mark));
                 records.extend(risen.map(|it| Record::Slot(period, pass, ballot.mark, it)));
                 votes.retain(|it| it.0 != ServerId::of(&self.identity));
                 let kept = bundles.votes.get(&ballot.mark).map_or(0, Vec::len);
@@ -80,7 +80,7 @@ impl Mint {
         };
         // What was drawn stays good, whatever has become of the pass.
         let is_greeting = request.claim.is_none() && request.blinded.is_empty();
-        let has_drawn = is_greeting && !bundles.marks.is_empty();
+        let has_drawn = is_greeting && !bundles.names.is_empty();
         if granted.is_none() && vote.is_none() && signing.is_none() && !has_drawn {
             return Some(None);
         }
@@ -93,7 +93,7 @@ impl Mint {
         }));
         self.save(&mut ledger, records).await?;
         let bundles = ledger.state().bundles(period, pass);
-        let marks = bundles.marks.keys().copied().take_while(|_| is_greeting).collect();
+        let names = bundles.names.keys().copied().take_while(|_| is_greeting).collect();
         let (taken, permit_seed) = (bundles.taken(), self.permit_seed(period));
         drop(ledger);
         let mut signatures = Vec::new();
@@ -105,7 +105,7 @@ impl Mint {
             let all = request.blinded.into_iter().zip(signs);
             signatures = self.host.blocking(move || all.map(sign).collect::<Option<_>>()).await?;
         }
-        Some(Some(Account { allowance, taken, marks, permit_seed, vote, signatures }))
+        Some(Some(Account { allowance, taken, marks: names, permit_seed, vote, signatures }))
     }
 
     /// A former steward's vote counts only for the periods in which we saw it serve. So a key that
@@ -135,7 +135,7 @@ impl Mint {
         let present = BTreeSet::from_iter(network.stewards.iter().map(|it| it.id));
         let voters =
             BTreeSet::from_iter(votes.iter().map(|it| it.0).chain(with_ours.then_some(me)));
-        let standing = ledger.bundles(ballot.period, ballot.pass).marks.get(&ballot.mark);
+        let standing = ledger.bundles(ballot.period, ballot.pass).names.get(&ballot.mark);
         voters.len() >= network.majority()
             && (standing == Some(&Standing::Copied) || !voters.is_disjoint(&present))
     }

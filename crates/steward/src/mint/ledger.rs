@@ -13,7 +13,7 @@ use shelf_net::{
     roster::{Fact, Row},
     token::{
         Period,
-        bundle::{DrawHash, Mark},
+        bundle::{BundleName, DrawHash},
     },
 };
 use zeroize::Zeroizing;
@@ -67,11 +67,11 @@ pub enum Record {
     HasAllStops,
     Claimed { period: Period, pass: PassKey, tokens: u32 },
     Agreed { period: Period, pass: PassKey, tokens: u32 },
-    Slot(Period, PassKey, Mark, Standing),
+    Slot(Period, PassKey, BundleName, Standing),
     Served(Period, ServerId),
     OldThrough(Period),
     Council(usize),
-    Votes(Period, PassKey, Mark, Vec<(ServerId, Signature)>),
+    Votes(Period, PassKey, BundleName, Vec<(ServerId, Signature)>),
 }
 
 impl Ledger {
@@ -129,11 +129,11 @@ impl State for Ledger {
             Record::Agreed { period, pass, tokens } => {
                 self.bundles_mut(period, pass).old.agreed = tokens
             }
-            Record::Slot(period, pass, mark, standing) => {
-                self.bundles_mut(period, pass).marks.insert(mark, standing);
+            Record::Slot(period, pass, name, standing) => {
+                self.bundles_mut(period, pass).names.insert(name, standing);
             }
-            Record::Votes(period, pass, mark, votes) => {
-                self.bundles_mut(period, pass).votes.insert(mark, votes);
+            Record::Votes(period, pass, name, votes) => {
+                self.bundles_mut(period, pass).votes.insert(name, votes);
             }
             Record::Served(period, steward) => _ = self.served.insert((period, steward)),
             Record::OldThrough(period) => self.old_through = Some(period),
@@ -158,7 +158,7 @@ impl State for Ledger {
         });
         let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
         let drawn = self.drawn.iter().flat_map(
-            |(&(period, pass), Bundles { marks, votes, signed, old })| {
+            |(&(period, pass), Bundles { names, votes, signed, old })| {
                 let (tokens, draws) = (old.signed(), signed.iter().copied().collect());
                 let counts = [
                     (!signed.is_empty()).then_some(Record::Drawn { period, pass, tokens, draws }),
@@ -169,12 +169,12 @@ impl State for Ledger {
                     }),
                     (old.agreed > 0).then_some(Record::Agreed { period, pass, tokens: old.agreed }),
                 ];
-                let marks =
-                    marks.iter().map(move |(mark, it)| Record::Slot(period, pass, *mark, *it));
+                let names =
+                    names.iter().map(move |(name, it)| Record::Slot(period, pass, *name, *it));
                 let votes = votes
                     .iter()
-                    .map(move |(mark, it)| Record::Votes(period, pass, *mark, it.clone()));
-                counts.into_iter().flatten().chain(marks).chain(votes)
+                    .map(move |(name, it)| Record::Votes(period, pass, *name, it.clone()));
+                counts.into_iter().flatten().chain(names).chain(votes)
             },
         );
         let served = self.served.iter().map(|&(period, steward)| Record::Served(period, steward));
@@ -196,9 +196,9 @@ mod tests {
     fn the_records_that_version_0_6_added_keep_their_bytes() {
         let (period, pass) = (Period(7), Pass::rationed([1; 32]).key());
         let stored = [&[4, 9][..], &[5; 8], &[6; 16]].concat();
-        let mark: Mark = wire::decode(&stored).unwrap();
-        assert_eq!((mark.start, mark.end, mark.tag), (4, 9, [5; 8]));
-        let bundle = |standing| Record::Slot(period, pass, mark, standing);
+        let name: BundleName = wire::decode(&stored).unwrap();
+        assert_eq!((name.start, name.end, name.tag), (4, 9, [5; 8]));
+        let bundle = |standing| Record::Slot(period, pass, name, standing);
         let pinned: [(Record, &[&[u8]]); 5] = [
             (bundle(Standing::Copied), &[&[11, 7], &pass.0.0, &stored, &[0]]),
             (bundle(Standing::Voted), &[&[11, 7], &pass.0.0, &stored, &[1]]),

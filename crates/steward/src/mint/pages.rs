@@ -13,7 +13,7 @@ use shelf_net::{
     identity::{Contact, ServerId},
     roster::{self, Shelf},
     rpc::{Call, Router},
-    token::{Period, bundle::Mark},
+    token::{Period, bundle::BundleName},
 };
 
 use super::{Counts, Grant, Ledger, Mint, Standing, old_stops::OldStop};
@@ -48,7 +48,7 @@ pub struct BundlesPage {
     pub is_suspended: bool,
     pub(super) old_through: Option<Period>,
     /// How many tokens were drawn before version 0.6, and the bundles in order. Empty at the end.
-    pub(super) rows: BTreeMap<Key, (u32, Vec<Mark>)>,
+    pub(super) rows: BTreeMap<Key, (u32, Vec<BundleName>)>,
 }
 
 /// Like [`AskBundles`], with all that a steward needs to catch up.
@@ -70,7 +70,7 @@ pub(super) struct Page {
     /// The counts from before 0.6 that do not rest on one other steward's word.
     pub vouched: BTreeMap<Key, u32>,
     /// The bundles that it has on another steward's word alone. Always `Some`, which keeps 0.7's bytes.
-    pub copied: Option<BTreeSet<(Key, Mark)>>,
+    pub copied: Option<BTreeSet<(Key, BundleName)>>,
     /// Its newest snapshot of the grants.
     pub grants: Option<roster::TableName>,
     /// Those that are not in force, on the first page.
@@ -78,12 +78,12 @@ pub(super) struct Page {
 }
 
 impl Page {
-    pub fn has(&self, key: &Key, mark: &Mark) -> bool {
-        self.slots.rows.get(key).is_some_and(|it| it.1.binary_search(mark).is_ok())
+    pub fn has(&self, key: &Key, name: &BundleName) -> bool {
+        self.slots.rows.get(key).is_some_and(|it| it.1.binary_search(name).is_ok())
     }
 
-    pub fn votes_for(&self, key: &Key, mark: &Mark) -> bool {
-        self.has(key, mark) && self.copied.as_ref().is_some_and(|it| !it.contains(&(*key, *mark)))
+    pub fn votes_for(&self, key: &Key, name: &BundleName) -> bool {
+        self.has(key, name) && self.copied.as_ref().is_some_and(|it| !it.contains(&(*key, *name)))
     }
 }
 
@@ -107,14 +107,14 @@ impl Mint {
         let onward = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         let (mut vouched, mut copied) = (BTreeMap::new(), BTreeSet::new());
         let rows = ledger.drawn.range(onward).map_while(|(key, bundles)| {
-            let copies = bundles.marks.iter().filter(|it| *it.1 == Standing::Copied);
+            let copies = bundles.names.iter().filter(|it| *it.1 == Standing::Copied);
             // A copy is listed again, with its key.
-            let items = bundles.marks.len() + 2 * copies.clone().count();
+            let items = bundles.names.len() + 2 * copies.clone().count();
             room = room.checked_sub(1)?.saturating_sub(items);
             copied.extend(copies.map(|it| (*key, *it.0)));
             let count = bundles.old.counted.max(bundles.old.agreed);
             vouched.extend((count > 0).then_some((*key, count)));
-            Some((*key, (bundles.old.drawn(), bundles.marks.keys().copied().collect())))
+            Some((*key, (bundles.old.drawn(), bundles.names.keys().copied().collect())))
         });
         let is_suspended = ledger.lost_through() >= Some(self.oldest_period());
         // A former steward never compares its ledger with the roster, which only these need.

@@ -11,7 +11,7 @@ use shelf_net::{
     identity::{Contact, ServerId},
     roster::Network,
     rpc::{Call, Router},
-    token::bundle::{Ballot, Mark},
+    token::bundle::{Ballot, BundleName},
 };
 
 use super::{
@@ -25,13 +25,13 @@ use super::{
 const BUNDLES_MAX: usize = 500;
 
 /// Who is known to vote for each bundle.
-pub(super) type Voters = BTreeMap<(Key, Mark), BTreeSet<ServerId>>;
+pub(super) type Voters = BTreeMap<(Key, BundleName), BTreeSet<ServerId>>;
 
 type Votes = BTreeMap<ServerId, Signature>;
 
 /// Asks a steward for its own and the others' votes for each bundle. It answers only stewards.
 #[derive(Serialize, Deserialize)]
-struct AskVotes(Vec<(Key, Mark)>);
+struct AskVotes(Vec<(Key, BundleName)>);
 
 impl Call for AskVotes {
     const KIND: u8 = 167;
@@ -43,10 +43,10 @@ impl Mint {
         let answer = async |mint: Arc<Self>, peer, AskVotes(bundles)| {
             mint.directory.network().steward(&peer)?;
             let ledger = mint.ledger.lock().await;
-            let kept = |((period, pass), mark)| {
+            let kept = |((period, pass), name)| {
                 let bundles = ledger.state().bundles(period, pass);
-                let is_ours = bundles.marks.get(&mark) >= Some(&Standing::Voted);
-                (bundles.votes_for(&mark), is_ours.then_some(Ballot { period, pass, mark }))
+                let is_ours = bundles.names.get(&name) >= Some(&Standing::Voted);
+                (bundles.votes_for(&name), is_ours.then_some(Ballot { period, pass, mark: name }))
             };
             let kept = Vec::from_iter(bundles.into_iter().take(BUNDLES_MAX).map(kept));
             drop(ledger);
@@ -80,11 +80,11 @@ impl Mint {
     ) -> (Voters, bool) {
         let (mut voters, own) = (Voters::new(), &ledgers[&ServerId::of(&self.identity)]);
         for (id, page) in ledgers {
-            for (key, (_, marks)) in &page.slots.rows {
-                for mark in
-                    marks.iter().filter(|it| page.votes_for(key, it) && !own.votes_for(key, it))
+            for (key, (_, names)) in &page.slots.rows {
+                for name in
+                    names.iter().filter(|it| page.votes_for(key, it) && !own.votes_for(key, it))
                 {
-                    voters.entry((*key, *mark)).or_default().insert(*id);
+                    voters.entry((*key, *name)).or_default().insert(*id);
                 }
             }
         }
@@ -111,21 +111,21 @@ impl Mint {
         for (steward, page) in others.filter_map(|it| Some((it, ledgers.get(&it.id)?))) {
             let mut wanted = Vec::new();
             for (key, bundles) in &self.ledger.lock().await.state().drawn {
-                let is_short = |mark: &Mark| {
-                    let votes = bundles.votes_for(mark);
+                let is_short = |name: &BundleName| {
+                    let votes = bundles.votes_for(name);
                     let present = votes.keys().filter(|it| ids.contains(it)).count();
                     present + 1 < network.majority() && !votes.contains_key(&steward.id)
                 };
                 let ours =
-                    bundles.marks.iter().filter(|it| *it.1 >= Standing::Voted).map(|it| it.0);
+                    bundles.names.iter().filter(|it| *it.1 >= Standing::Voted).map(|it| it.0);
                 let short = ours.filter(|it| is_short(it) && page.votes_for(key, it));
                 wanted.extend(short.map(|it| (*key, *it)));
             }
             let found = self.fetch_votes(steward, &wanted, &ids).await;
             let mut ledger = self.ledger.lock().await;
-            let record = |(((period, pass), mark), mut votes): ((Key, Mark), Votes)| {
-                votes.extend(ledger.state().bundles(period, pass).votes_for(&mark));
-                Record::Votes(period, pass, mark, votes.into_iter().collect())
+            let record = |(((period, pass), name), mut votes): ((Key, BundleName), Votes)| {
+                votes.extend(ledger.state().bundles(period, pass).votes_for(&name));
+                Record::Votes(period, pass, name, votes.into_iter().collect())
             };
             let records = found.into_iter().filter(|it| !it.1.is_empty()).map(record).collect();
             self.save(&mut ledger, records).await?;
@@ -137,17 +137,17 @@ impl Mint {
     async fn fetch_votes(
         &self,
         from: &Contact,
-        bundles: &[(Key, Mark)],
+        bundles: &[(Key, BundleName)],
         stewards: &BTreeSet<ServerId>,
-    ) -> Vec<((Key, Mark), Votes)> {
+    ) -> Vec<((Key, BundleName), Votes)> {
         let mut found = Vec::new();
         for bundles in bundles.chunks(BUNDLES_MAX) {
             let ask = AskVotes(bundles.to_vec());
             let Ok(Some(mut votes)) = self.peers.call(from, &ask, PATIENCE).await else { break };
             let stewards = stewards.clone();
             let verify = move || {
-                for (((period, pass), mark), votes) in ask.0.into_iter().zip(&mut votes) {
-                    let ballot = Ballot { period, pass, mark };
+                for (((period, pass), name), votes) in ask.0.into_iter().zip(&mut votes) {
+                    let ballot = Ballot { period, pass, mark: name };
                     votes.retain(|id, vote| stewards.contains(id) && ballot.is_signed(id, vote));
                 }
                 votes
