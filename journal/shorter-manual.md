@@ -43,20 +43,30 @@ What went was what a module's comment or `--help` already says: the steps of Pax
 A script compared the ids, daggers, numbers and remedies before and after. B3601 and B3702 had no test, and now have a †.
 
 **Words.** In the documents, *spare* is only a copy, a *slot* is only on a disk, a *mark* is only a visit's time, and an *edition* is only a folder's. Formats keep the field `edition`, and hash labels their words.
-*Page*, *index*, *seal*, *round* and *label* still have more than one sense. The code was not changed. These counts are of matches in the named places, comments and tests included:
+*Page*, *index*, *seal*, *round* and *label* still have more than one sense.
+
+**In the code,** these were renamed, one sense to a commit. A field or variant that is stored or sent keeps its old name, as do the SDK's `Story::edition`, `Story::mark` and `Posted::edition`. So do printed texts, the benchmarks' rows and two tests that are named after those.
+
+| Where | It said | It says | Fields and variants that stay |
+|---|---|---|---|
+| Repair | rescue | rebuild. In `gathering` a rescue still means seeking spare copies | |
+| A holder's calls | `Spare`, `SignedSpare` | `FreeRoom`, `SignedFreeRoom` | |
+| Feeds | heads, `Head` | `latest_notices`, `LatestNotice` | `heads`, `Item::Head` |
+| Feeds | edition, `Editions` | release time, `ReleaseTimes` | `edition` |
+| A steward's journal | edition | numbering | `edition` |
+| Feeds | `Mark`, a notice's mark | `ShortHash`, `state_hash` | `mark`, `replaced_mark` |
+| The roster | `Mark` | `TableName` | `mark` |
+| The roster | slot | signer | |
+| Passes | `Slot`, `Mark` | `Bundle`, `BundleName` | `slot`, `slots`, `mark`, `marks`, `Record::Slot` |
+
+These remain, since work on speed was changing the same files. The counts are of matches, comments and tests included:
 
 | The code says | Where | Matches | It should say |
 |---|---|--:|---|
 | spare | `client/src/carrier`, `circuit` | 80 | standby |
 | spare | `relay/src`, `net/src` | 117 | lent, for bandwidth; visit, for `Lane::SPARE`; standby, for legs |
-| `Spare`, `SignedSpare` | `storage/src/holder` | 2 types | free room |
-| slot | `steward/src/mint`, `client/src/wallet`, `net/src/token` | 268 | bundle |
-| slot | `roster`, `ring/src/roster`, `steward/src/steward` | 132 | signer |
 | slot | `client/src/carrier` | 76 | path history |
-| slot | `circuit` | 22 | tail tick |
-| mark | `format/src/feed`, `client/src/feeds`, `feedstore` | 110 | short hash, or a notice's state |
-| `Mark` | `roster` | 141 | a table's name |
+| slot | `circuit`, with its callers in `relay` and `net/src/lane.rs` | 22 | tail tick. The relay's `RunningSlot` is room on a link |
 | mark | `net/src/hold.rs` and the carrier's holds | 44 | boundary |
-| edition | the feeds' code, and `net/src` | 265 | release time, except in JSON |
-| heads | the feeds' code | 93 | latest notices |
-| rescue | `storage/src/repair` | 14 | rebuild. In `gathering` it means seeking spare copies |
+
+*Mark* also keeps its everyday senses, as in a mark on a page or a story that is marked as read. The scripts were not changed.
