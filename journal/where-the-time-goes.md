@@ -152,6 +152,7 @@ No mark was met, and three rows have a worse p99 or median than before. The flat
 
 **A lowered visit makes the tail.** Of the 23 slowest documents, ten were asked for by about four visitors of 80 whose visits had been lowered to `trot`, and five more met the last low steps. Without the lowered ones the p99 is 8.5 s.
 The record does not say who lowered them. A guard that misses ticks now lends less (B790), and a client steps down if its line seems slow. A visit never rises again (R8), so one bad moment costs the rest of it.
+The likely cause was the client's sum of missing batches, which is [now fixed](bugs/b3920-missed-ticks-lower-a-visit.md).
 
 **Admission one by one did not finish.** `fleet.py up` had admitted 2,069 servers after ten minutes, with three stewards filling six cores, where it had taken about five for all. Whether the hosts or the code are the cause was not traced.
 

@@ -58,7 +58,7 @@ use self::{
     wakefulness::Wakefulness,
 };
 pub use self::{
-    control::{FastRecord, GuardChanges, Hold, HoldError, RunningVisit},
+    control::{FastRecord, GuardChanges, Hold, HoldError, Lowering, RunningVisit, Setbacks},
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
     pipe::SteadyPace,
     status::{Outage, State, Status},

@@ -8,7 +8,7 @@ use shelf_net::{
     visit::{Step, steps},
 };
 
-use super::{Carrier, FastRecord, RunningVisit, dispatch::joins};
+use super::{Carrier, FastRecord, RunningVisit, Setbacks, dispatch::joins};
 
 impl Carrier {
     /// The visit that is running now, if any.
@@ -31,6 +31,11 @@ impl Carrier {
     /// Whether it never has a visit.
     pub fn is_steady(&self) -> bool {
         self.fast_record().is_none()
+    }
+
+    /// What a guard or the line has cost the latest visit.
+    pub fn setbacks(&self) -> Setbacks {
+        self.shared.report().setbacks
     }
 
     /// About how many clients were online, by the word of the latest visit's guard.

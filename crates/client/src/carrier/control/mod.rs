@@ -36,7 +36,7 @@ pub use self::{
     holds::{Hold, HoldError, Holds},
     messages::{Action, Dial, Event, LinkEvent, LinkId, Orders, Stepping, Ushers, VisitRequest},
     report::Report,
-    visit::{Clock, FastRecord, RunningVisit, extra_bytes},
+    visit::{Clock, FastRecord, Lowering, RunningVisit, Setbacks, extra_bytes},
 };
 use super::{paths::Guard, timing};
 

@@ -2,7 +2,7 @@
 
 use shelf_net::{lane::Lane, time::Instant};
 
-use super::{Control, FastRecord, GuardChanges, Holds, RunningVisit};
+use super::{Control, FastRecord, GuardChanges, Holds, RunningVisit, Setbacks};
 use crate::carrier::Outage;
 
 /// A copy of the controller's state. It has no field that changes on every tick.
@@ -27,6 +27,7 @@ pub struct Report {
     pub visit: Option<RunningVisit>,
     /// Whether the relays behind that visit's link take none of its circuits.
     pub visit_lacks_paths: bool,
+    pub setbacks: Setbacks,
     /// About how many clients were online, by the word of the latest visit's guard.
     pub crowd: Option<u64>,
     /// `None` for a steady client.
@@ -49,6 +50,7 @@ impl Control {
             changes: self.guards.changes,
             visit: news.running,
             visit_lacks_paths: news.lacks_paths,
+            setbacks: news.setbacks,
             crowd: news.crowd,
             fast_record: self.visits.record(now),
         }

@@ -265,10 +265,42 @@ fn a_guard_that_needs_the_room_costs_one_step_and_a_slow_line_as_many_as_it_must
     let mut bench = Bench::visitor();
     bench.tell(bench.visit_link(), LinkEvent::Ended(Loss::Full));
     assert_eq!(bench.report().visit.map(|it| it.lane), Some(Lane::Jog));
+    assert_eq!(bench.report().setbacks.lowered_by, Some(Lowering::Guard));
     for _ in 0..2 {
         bench.tell(bench.visit_link(), reading(20, 3, 50_000));
     }
     assert_eq!(bench.report().visit.map(|it| it.lane), Some(Lane::Walk));
+}
+
+#[test]
+fn b3920_a_link_that_has_carried_its_step_is_renewed_on_it_up_to_eight_times() {
+    let lowered = Some(Lowering::ShortWindows);
+    for (full_windows, links, lane, lowered_by, renewals) in [
+        (2, 1, Lane::Jog, lowered, 0),
+        (3, 8, Lane::Sprint, None, 8),
+        (3, 9, Lane::Jog, lowered, 8),
+    ] {
+        let mut bench = Bench::visitor();
+        for _ in 0..links {
+            let link = bench.visit_link();
+            (0..full_windows).for_each(|_| bench.tell(link, reading(20, 20, 1_000_000)));
+            (0..4).for_each(|_| bench.tell(link, reading(20, 9, 430_000)));
+        }
+        assert_eq!(bench.report().visit.map(|it| it.lane), Some(lane));
+        assert_eq!(bench.report().setbacks, Setbacks { lowered_by, renewals });
+        assert_eq!(bench.dialled(true).len(), links + 1);
+    }
+}
+
+#[test]
+fn b3920_a_renewed_link_that_is_short_from_its_start_steps_down() {
+    let mut bench = Bench::visitor();
+    for (windows, batches) in [(3, 20), (4, 9), (2, 9)] {
+        let link = bench.visit_link();
+        (0..windows).for_each(|_| bench.tell(link, reading(20, batches, 430_000)));
+    }
+    let lanes = Vec::from_iter(bench.dialled(true).iter().map(|it| it.2));
+    assert_eq!(lanes, [Lane::Sprint, Lane::Sprint, Lane::Jog]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shelf_client::carrier::paths;
+use shelf_client::carrier::{Setbacks, paths};
 use shelf_net::lane::Direction;
 use shelf_sim::{
     ClusterSpec,
@@ -36,8 +36,12 @@ fn throttle(world: &World, rate: f64, is_slow: impl Fn(&Packet) -> bool + Send +
     })
 }
 
-/// The connections on which `client` still writes get equal shares of `rate`, going down.
-fn share_line(world: &World, client: MachineId, rate: f64) -> Tap {
+/// The connections on which `client` still writes get equal shares of each moment's `rate`, going down.
+fn share_line(
+    world: &World,
+    client: MachineId,
+    rate: impl Fn(Duration) -> f64 + Send + 'static,
+) -> Tap {
     let mut written_at = BTreeMap::<u64, Duration>::new();
     let mut queues = BTreeMap::<u64, Duration>::new();
     world.tap(move |packet| {
@@ -47,7 +51,7 @@ fn share_line(world: &World, client: MachineId, rate: f64) -> Tap {
             let open = written_at.values().filter(|at| packet.at < **at + seconds(0.2)).count();
             let free_at = queues.entry(packet.connection).or_default();
             packet.delay = free_at.saturating_sub(packet.at);
-            packet.drip = seconds((packet.bytes.len() * open.max(1)) as f64 / rate);
+            packet.drip = seconds((packet.bytes.len() * open.max(1)) as f64 / rate(packet.at));
             *free_at = packet.at + packet.delay + packet.drip;
         }
     })
@@ -74,6 +78,11 @@ fn b3022_a_guard_that_brings_less_than_the_steady_lane_is_left_within_seconds() 
 
 /// How many guards a visitor writes to in its first minute, on a line of `rate` bytes a second.
 fn guards_dialled(seed: u64, rate: f64) -> usize {
+    first_minute(seed, move |_| rate).0
+}
+
+/// The same on a line whose rate may change, and what befell the visit.
+fn first_minute(seed: u64, rate: impl Fn(Duration) -> f64 + Send + 'static) -> (usize, Setbacks) {
     World::run(seed, async |world| {
         let cluster = start(&world);
         go_wide(&world);
@@ -81,9 +90,10 @@ fn guards_dialled(seed: u64, rate: f64) -> usize {
         let me = machine.id();
         let _slow = share_line(&world, me, rate);
         let sent = world.record(move |it| it.from == me);
-        let _client = cluster.visitor(machine, Lane::Reader, None, SECRET);
+        let client = cluster.visitor(machine, Lane::Reader, None, SECRET);
         sleep(seconds(60.0)).await;
-        BTreeSet::from_iter(sent.take().iter().map(|it| it.to)).len()
+        let guards = BTreeSet::from_iter(sent.take().iter().map(|it| it.to));
+        (guards.len(), client.carrier().setbacks())
     })
 }
 
@@ -115,6 +125,17 @@ fn b3551_nor_does_a_line_that_is_just_too_slow_for_a_step() {
     let cases = (1..=10).map(|seed| (seed, just_short)).chain([(2, 200_000.0)]);
     let guards = crate::in_parallel(cases, |&(seed, rate)| guards_dialled(seed, rate));
     assert!(guards.iter().all(|it| *it == 1), "B3551: it dialled others: {guards:?}");
+}
+
+/// The visit's half of the line is by turns enough for `trot` and too little, so a link is renewed.
+#[test]
+fn b3920_nor_does_a_line_whose_rate_keeps_changing() {
+    let enough = 2.0 * Lane::Trot.link_rate(Direction::Down) as f64;
+    let rate = move |at: Duration| enough * if at.as_secs() % 16 < 8 { 1.3 } else { 0.6 };
+    for (guards, setbacks) in crate::in_parallel(1..=2, |&seed| first_minute(seed, rate)) {
+        assert!(setbacks.renewals > 0 && setbacks.lowered_by.is_some(), "{setbacks:?}");
+        assert_eq!(guards, 1);
+    }
 }
 
 #[test]

@@ -98,3 +98,27 @@ fn b790_a_guard_that_cannot_keep_up_with_its_visits_lends_no_newcomer_the_top_st
         .await;
     });
 }
+
+/// The missed ticks used to add up until the visit stepped down, and then again, to its end.
+#[test]
+fn b3920_a_guard_that_misses_a_tenth_of_its_ticks_does_not_lower_a_visit() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(
+            &world,
+            ClusterSpec { servers: 3, seed_stripes: 0, ..ClusterSpec::default() },
+        );
+        let guard = &cluster.house(House::Guard).next().unwrap().machine;
+        let client = visit(&cluster, Lane::Reader).await;
+        sleep(seconds(5.0)).await;
+        for _ in 0..70 {
+            sleep(seconds(0.85)).await;
+            guard.pause();
+            sleep(seconds(0.15)).await;
+            guard.resume();
+        }
+        sleep(seconds(5.0)).await;
+        let setbacks = client.carrier().setbacks();
+        assert_eq!(step(&client), Some(due_step(&client)), "{setbacks:?}");
+        assert!(setbacks.renewals > 0, "the guard missed too few ticks");
+    });
+}

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::Serialize;
 use shelf_client::{
     Client, Feeds,
-    carrier::{FastRecord, Settings},
+    carrier::{FastRecord, Setbacks, Settings},
     feeds,
 };
 use shelf_net::{host::Host, identity::ServerId, lane::Lane, roster::Directory};
@@ -82,6 +82,9 @@ struct Fetch {
     without_visit: f64,
     /// The most file bytes a second that the client could get meanwhile.
     rate: u64,
+    /// What had befallen the visit by the fetch's end.
+    #[serde(flatten)]
+    setbacks: Setbacks,
     /// The address of each guard, middle and courier that it may have used.
     hops: [BTreeSet<String>; 3],
     /// The longest that this process was late. If that is large, the wait is not the network's.
@@ -145,6 +148,7 @@ impl Town {
         };
         fetch.head = outcome.map(|it| it.as_secs_f64());
         fetch.done = outcome.map(|_| now() - asked);
+        fetch.setbacks = client.carrier().setbacks();
         print(&fetch);
         Ok(())
     }

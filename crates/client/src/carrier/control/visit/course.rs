@@ -1,7 +1,7 @@
 //! One visit, over all the guards that it meets. It asks each that becomes active for what is left.
 //!
 //! ```text
-//! Seeking ─▶ Dialling ─▶ Running ─▶ Dialling (a step that cannot be taken in place, or a detour)
+//! Seeking ─▶ Dialling ─▶ Running ─▶ Dialling (a step that cannot be taken in place, a renewal or a detour)
 //!                                ─▶ Paused   (to save bytes), then Dialling
 //!                                ─▶ Resting  (it broke), then Dialling
 //! ```
@@ -18,7 +18,7 @@ use shelf_net::{
 };
 
 use super::{
-    News, RunningVisit, Turn,
+    Lowering, News, RunningVisit, Setbacks, Turn,
     line::LineMonitor,
     stay::Stay,
     timetable::{Outlook, Timetable},
@@ -32,6 +32,9 @@ use crate::carrier::{
     paths::Guard,
     timing::{DIAL_TIMEOUT, REDIAL_AFTER, REVIEW_SOON, VISIT_GAP_MAX},
 };
+
+/// How often a visit replaces a link that has fallen behind, before it blames the step.
+const RENEWALS_MAX: u32 = 8;
 
 pub struct Course {
     pub timetable: Timetable,
@@ -98,7 +101,10 @@ impl Course {
         let now = turn.clock.now;
         let mut course = Self {
             timetable: Timetable::new(profile.lane),
-            news: previous.map(|it| it.news).unwrap_or_default(),
+            news: News {
+                setbacks: Setbacks::default(),
+                ..previous.map(|it| it.news).unwrap_or_default()
+            },
             warms_at: now + WARM_FROM - MARK,
             profile,
             began: now,
@@ -176,6 +182,7 @@ impl Course {
                 self.hold_fetches(step.lane, turn);
             }
             (LinkEvent::StepAsked(lane), Phase::Running(link)) => {
+                self.news.setbacks.lowered_by = Some(Lowering::Guard);
                 link.announce(lane, self.timetable.age(turn.clock) + NOTICE);
                 self.follow_timetable(turn);
             }
@@ -184,12 +191,12 @@ impl Course {
             (LinkEvent::Carried(reading), Phase::Running(link)) => {
                 link.line.observe(reading);
                 if link.line.is_too_slow() {
-                    let lane = link.line.lane_that_fits();
-                    self.step_down(lane, turn);
+                    self.replace_slow_link(turn);
                 }
             }
             // The guard needs the room.
             (LinkEvent::Ended(Loss::Full), &mut Phase::Running(RunningLink { step, .. })) => {
+                self.news.setbacks.lowered_by = Some(Lowering::Guard);
                 self.step_down(step.lane.lower(), turn);
             }
             (LinkEvent::Ended(loss), Phase::Dialling { .. } | Phase::Running(_)) => {
@@ -303,11 +310,14 @@ impl Course {
     }
 
     fn run(&mut self, welcome: Welcome, round_trip: Duration, wanted_brief: bool, turn: &mut Turn) {
-        let Some(&Stay { via, ushers, .. }) = self.stay.as_ref() else { return };
+        let Some(&Stay { via, ushers, asked, .. }) = self.stay.as_ref() else { return };
         let now = turn.clock.now;
         let lane = welcome.lane;
         if !self.timetable.has_begun() {
             self.warms_at = now + WARM_FROM - first_age(welcome.since_mark);
+        }
+        if lane != asked {
+            self.news.setbacks.lowered_by = Some(Lowering::Guard);
         }
         self.timetable.granted(welcome, wanted_brief, turn.clock);
         let ends_at = now + self.timetable.time_left(turn.clock);
@@ -353,6 +363,19 @@ impl Course {
             link.line.step_down(lane);
             self.timetable.lane = Some(lane);
             self.set_running(self.news.running.map(|it| RunningVisit { lane, ..it }), turn);
+        }
+    }
+
+    /// A visit never rises again (R8), so a line that has once carried this step gets a new link on
+    /// it. That drops the queue as a lower step would, and must prove the line anew.
+    fn replace_slow_link(&mut self, turn: &mut Turn) {
+        let Phase::Running(RunningLink { line, step, .. }) = &self.phase else { return };
+        if line.is_proved() && self.news.setbacks.renewals < RENEWALS_MAX {
+            self.news.setbacks.renewals += 1;
+            self.step_down(Some(step.tails), turn);
+        } else {
+            self.news.setbacks.lowered_by = Some(line.shortfall());
+            self.step_down(line.lane_that_fits(), turn);
         }
     }
 

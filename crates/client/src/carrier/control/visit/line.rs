@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shelf_net::lane::{Direction, Lane};
 
+use super::Lowering;
 use crate::carrier::{
     link::{ENOUGH, RAMP, Reading},
     timing,
@@ -14,6 +15,8 @@ use crate::carrier::{
 const SHORT_WINDOWS_MAX: [u32; 2] = [2, 4];
 /// A link's own slack makes up for a share of its rate that is this small.
 const FORGIVEN: f64 = 0.01;
+/// So many windows in a row that lack no batch prove the line. One that is 2% too slow never has them.
+const PROOF_WINDOWS: u32 = 3;
 
 /// Judges the readings of one link.
 pub struct LineMonitor {
@@ -22,6 +25,8 @@ pub struct LineMonitor {
     last_bytes: usize,
     has_kept_up: bool,
     short_windows: u32,
+    /// Windows in a row that have lacked no batch. It stays once they are a proof.
+    full_windows: u32,
     arrears: Arrears,
 }
 
@@ -58,9 +63,15 @@ impl Arrears {
 
 impl LineMonitor {
     pub fn new(lane: Lane, round_trip: Duration) -> Self {
-        let window = timing::reading_window(lane, round_trip);
-        let arrears = Arrears::default();
-        Self { lane, window, last_bytes: 0, has_kept_up: false, short_windows: 0, arrears }
+        Self {
+            lane,
+            window: timing::reading_window(lane, round_trip),
+            last_bytes: 0,
+            has_kept_up: false,
+            short_windows: 0,
+            full_windows: 0,
+            arrears: Arrears::default(),
+        }
     }
 
     /// The link goes on with less. What the line has shown so far still holds.
@@ -81,6 +92,16 @@ impl LineMonitor {
             self.short_windows += 1;
         }
         self.last_bytes = bytes;
+        if !self.is_proved() {
+            let is_full = reading.batches_sent.min(reading.batches_received) >= reading.ticks;
+            self.full_windows = if is_full { self.full_windows + 1 } else { 0 };
+        }
+    }
+
+    /// Whether the line has ever carried all of this link's rate. A later shortfall may then be a
+    /// passing stall, or ticks that the guard has missed, which a lower step would not cure.
+    pub fn is_proved(&self) -> bool {
+        self.full_windows >= PROOF_WINDOWS
     }
 
     /// Whether the line carried the whole rate when it was last judged.
@@ -91,6 +112,11 @@ impl LineMonitor {
     pub fn is_too_slow(&self) -> bool {
         self.short_windows >= SHORT_WINDOWS_MAX[usize::from(self.has_kept_up)]
             || self.arrears.are_hopeless(self.lane)
+    }
+
+    /// Which sign has shown that it [is too slow](Self::is_too_slow).
+    pub fn shortfall(&self) -> Lowering {
+        if self.short_windows > 0 { Lowering::ShortWindows } else { Lowering::Arrears }
     }
 
     /// The link's own lane while the line keeps up. Otherwise the best lower one that fits what the

@@ -13,6 +13,7 @@ mod timetable;
 
 use std::time::Duration;
 
+use serde::Serialize;
 use shelf_net::{lane::Lane, time::Instant};
 
 use self::course::Course;
@@ -45,6 +46,28 @@ pub struct News {
     /// Whether the relays behind the running link take none of its circuits.
     pub lacks_paths: bool,
     pub crowd: Option<u64>,
+    pub setbacks: Setbacks,
+}
+
+/// What a guard or the line has cost the latest visit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Setbacks {
+    /// The last thing that has lowered its step.
+    pub lowered_by: Option<Lowering>,
+    /// How often a link that had fallen behind was replaced by one on the same step.
+    pub renewals: u32,
+}
+
+/// Why a visit went below its timetable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Lowering {
+    /// Its guard lacked room or processor time, and said so.
+    Guard,
+    /// Its link brought far too little, some seconds in a row.
+    ShortWindows,
+    /// Its link brought a little too little, for long.
+    Arrears,
 }
 
 /// What a visit has to go by, and where its actions go, while it handles one event.
