@@ -54,7 +54,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [a-visit-traced](a-visit-traced.md): A visit's megabyte hop by hop, and the usher's price (B743, B830 to B833).
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
 - [pocket-tail](pocket-tail.md): Why the slowest fetches on `pocket` were slow, and the step that still is.
-- [flat-timetable](flat-timetable.md): A minute's burst and then one rate, steps in place, and what a shorter burst cost in hiding.
+- [flat-timetable](flat-timetable.md): A burst of two minutes and then one rate, steps in place, and what a shorter burst cost in hiding.
 - [holding-field](holding-field.md): Hold `field` between shared marks, with middles from the whole house.
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
 - [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.

@@ -274,3 +274,21 @@ As that verdict asks, the twins' machines now mix the world's seed into their ow
 ### R7 on `amble`
 
 The history judge compared twins second by second there, and raised false alarms. It now holds each link's running total to within one batch of its twin's ([B3801](bugs/b3801-one-batch-breaks-r7-on-amble.md)). Every earlier plant is still caught, and four new ones.
+
+### A burst of two minutes
+
+`sprint` went from 864 to 576 KiB/s, and lasts 60 s longer ([flat-timetable](flat-timetable.md#the-burst-lasts-as-long-as-in-07)). No second reader has checked these.
+
+| Test | Before | Now |
+|---|---|---|
+| `b1911_…` and `b2541_…` | A megabyte within 2.3 s, which is 1.115 more than its sending. With a frozen hop, 2.7 more | 1.11 more than its sending, which is 2.89. With a frozen hop, 2.7 more |
+| `a_step_keeps_the_link…` | After the step servers lend 0.3 to 0.45 as much, at a ratio of rates of 0.319 | 0.46 to 0.68, at 0.486. It waits 60 s longer for the step |
+| `a_rush_shortens_the_oldest…` | Four of eight were granted `sprint`, and the oldest ended on `trot` | Five, and the two oldest, on the same ports. Both lists are still exact |
+| `a_visit_that_found_room_for_one_leg…` | Middles of 2.5 MB/s held three legs | Two thirds of that does |
+| `a_loss_takes_nothing_from_visits…` | `jog` after 80 s | `sprint` then, and `jog` 60 s later |
+| `spare`: a growing crowd | The room is full from the fourth mark on, when 40 have come and it holds 30 sprints | From the fifth, when 50 have come and it holds 44 |
+| `spare`: a crowd that nobody expected | Over 15 get in, where 21.1 walks fit | Over 10, where 14.2 fit |
+| `spare`: an address with many visits | Six of its nine step down | All nine do. The newcomer must still have `sprint`, which took [a fix](bugs/b3900-room-kept-for-a-greedy-address.md) |
+| Exact pins in the controller, the ramp, the page, the end-to-end test, the history's judge and the observer | The old rates and times | The new ones |
+
+`b832_…` and `slow_start_holds_back_no_cell…` failed too. They are unchanged, and the code was fixed.

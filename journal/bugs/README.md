@@ -734,6 +734,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [K60](k60-made-up-offers.md): made-up offers made a publish repeat a randomizer
 - [K4, K8, K9, K13, K21 and K61](k61-what-could-not-be-shown.md): what could not be shown again
 - [B3760](b3760-a-headline-counted-too-late.md): the headline benchmark could begin to count too late
+- [B3900](b3900-room-kept-for-a-greedy-address.md): a guard kept room for a greedy address, and slowed another's visit
 - [B3740](b3740-a-guards-purses-earn-too-much.md): a guard's purses earn more than its plan
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB

@@ -427,8 +427,8 @@ def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
     assert not tab.sees("#fast-left") and not tab.sees("#fast-start")
     small = desk.publish(desk.write("small.bin", os.urandom(5 * MEGABYTE)))
     desk.reopen("reader", "--no-steady", "--no-pass")
-    tab.shows("#fast-left", "more, then 283 kB/s")
-    burst = r"Fast visit: 885 kB/s for up to (0:\d\d|1:0\d|1:10) more, then 283 kB/s"
+    tab.shows("#fast-left", "more, then 287 kB/s")
+    burst = r"Fast visit: 590 kB/s for up to (1:\d\d|2:0\d|2:10) more, then 287 kB/s"
     assert re.fullmatch(burst, tab.text("#fast-left"))
     tab.shows("#fast-start", "whether you read or not")
     tab.check_fit()

@@ -63,7 +63,7 @@ LANE_RATES = {
 }
 # The seconds after a visit's mark at which each step ends, and its file bytes a second.
 VISIT_STEPS = {
-    "reader": [(80, 864 << 10), (590, 276 << 10), (600, 96 << 10), (610, 48 << 10)],
+    "reader": [(140, 576 << 10), (590, 280 << 10), (600, 96 << 10), (610, 48 << 10)],
     "pocket": [(420, 15 << 10), (600, 6 << 10)],
 }
 # How long one feed's turn lasts, as docs/reference/feeds.md gives it.

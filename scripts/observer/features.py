@@ -46,8 +46,8 @@ CIRCUIT_RATE = {
     "reader": 17_000,
     "desk": 270_000,
     "newsroom": 4_300_000,
-    "sprint": 450_000,
-    "jog": 144_000,
+    "sprint": 300_000,
+    "jog": 146_000,
 }
 BLUR_NS = 20_000
 # Packets that are closer than this came from one write.

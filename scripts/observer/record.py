@@ -32,7 +32,7 @@ LEAKS = {"leaky": 8, "faint": 16}
 FILE_BYTES, SHORTER_FILE_BYTES = 48 << 20, 8 << 20
 # These lanes stand for a `reader` client on a step of its visit. Between these seconds after its
 # start it is surely on that step, and its tails are too.
-STEPS = {"sprint": (3, 46), "jog": (73, 556)}
+STEPS = {"sprint": (3, 106), "jog": (133, 556)}
 # Short enough for `pocket` to fetch ahead, and too long for `desk` to finish in a spell.
 STORY_BYTES = 3 << 20
 # It sets the time between editions, so a run with a feed cannot have the usual hour.

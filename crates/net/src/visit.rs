@@ -16,7 +16,7 @@ pub const MARK: Duration = Duration::from_secs(20);
 /// A step is announced this long before its mark, so that legs have smaller tails by then.
 pub const NOTICE: Duration = Duration::from_secs(4);
 /// A visit counts from the last mark that is at least this long before its start. So its burst lasts
-/// 50 to 70 s, and covers a request at launch and most keys that are pasted after it.
+/// 110 to 130 s, and covers a request at launch and nearly all keys that are pasted after it.
 pub const AGE_MIN: Duration = Duration::from_secs(10);
 /// When a visitor dials its warm guards, by the timetable. Its middle has seen it go by then.
 pub const WARM_FROM: Duration = Duration::from_secs(660);
@@ -40,13 +40,15 @@ pub struct Step {
 
 /// The timetable of a client on `lane`: a burst, and then one rate (journal/flat-timetable.md).
 ///
+/// The burst ends on a mark, so that a step which a guard asks for hides among everyone's.
+///
 /// The short steps at the end give a crowd to a visit that a guard or a slow line has lowered.
 /// They share its last 20 s, and so two end between marks. Such an end is still the same for all
 /// who count from one mark, and dates a start no better than the others.
 pub fn steps(lane: Lane) -> impl DoubleEndedIterator<Item = Step> {
     let ends: &[_] = match lane {
         Lane::Pocket => &[(Lane::Stroll, 420), (Lane::Amble, 600)],
-        _ => &[(Lane::Sprint, 80), (Lane::Jog, 590), (Lane::Trot, 600), (Lane::Walk, 610)],
+        _ => &[(Lane::Sprint, 140), (Lane::Jog, 590), (Lane::Trot, 600), (Lane::Walk, 610)],
     };
     ends.iter().map(|&(lane, seconds)| Step { lane, until: Duration::from_secs(seconds) })
 }

@@ -33,8 +33,8 @@ fn every_start_of_a_new_home_is_a_visit_until_it_is_steady_or_has_had_its_ration
     let (home, file) = (net.newcomer("home"), net.file(1_000_000));
     let key = net.publisher("--lane desk").publish(&file);
     let steady = (32 << 10, false);
-    // The burst lasts 50 s at least. A client that had none would have the due rate after that.
-    let is_fast = || has_the_rate_that_is_due(&home) && rate_and_is_fast(&home).0 == 864 << 10;
+    // The burst lasts 110 s at least. A client that had none would have the due rate after that.
+    let is_fast = || has_the_rate_that_is_due(&home) && rate_and_is_fast(&home).0 == 576 << 10;
 
     let said = restart(&net, &home, "");
     assert!(said.contains("It uses up to 24") && said.contains("a request at launch"), "{said}");

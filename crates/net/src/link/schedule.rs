@@ -276,8 +276,8 @@ mod tests {
                 schedule.beat_down().bytes / 1000
             })
         };
-        assert_eq!(kilobytes(Lane::Sprint, 0), [4, 4, 8, 8, 16, 16, 32, 32, 53, 53]);
-        assert_eq!(kilobytes(Lane::Sprint, 1), [53; 10]);
+        assert_eq!(kilobytes(Lane::Sprint, 0), [4, 4, 8, 8, 16, 16, 32, 32, 36, 36]);
+        assert_eq!(kilobytes(Lane::Sprint, 1), [36; 10]);
         assert_eq!(kilobytes(Lane::Stroll, 0), [7; 10]);
     }
 }

@@ -15,8 +15,9 @@ use super::headroom::Headroom;
 
 /// About a round trip, in which the window can double. All batches must fit in a tail's lead.
 const TICK: Duration = Duration::from_millis(100);
-/// Each has the size of a cell.
-const BATCHES: u32 = 3;
+/// Each has the size of a tail's cells in a [`TICK`]. A window grows only to twice what it has carried,
+/// so smaller ones would leave it no margin.
+const BATCHES: u32 = 2;
 /// Linux begins with ten segments. A tail that brings less in each [`TICK`] needs no run-up.
 const FIRST_WINDOW_BYTES: usize = 14_480;
 
@@ -30,7 +31,8 @@ pub struct RunUp {
 impl RunUp {
     /// `None` on a lane that needs none. Steady lanes keep their links.
     pub fn new(lane: Lane, headroom: Headroom) -> Option<Self> {
-        let beat = Beat { tick: TICK, bytes: lane.cell_bytes(Direction::Down, 1) };
+        let bytes = lane.cell_bytes(Direction::Down, 1) * lane.ticks_in(TICK) as usize;
+        let beat = Beat { tick: TICK, bytes };
         let is_needed =
             lane.is_spare() && lane.circuit_bytes_in(Direction::Down, TICK) > FIRST_WINDOW_BYTES;
         is_needed.then_some(Self { beat, batches_left: BATCHES, headroom })

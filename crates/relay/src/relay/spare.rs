@@ -92,6 +92,8 @@ struct Link {
 struct Plan {
     made_at: Instant,
     newcomers: usize,
+    /// Those of them whose sources were not greedy.
+    modest_newcomers: usize,
     /// What the links will come to with those.
     rate: u64,
     /// That of the last link that had to step down. None is granted a higher one.
@@ -177,8 +179,12 @@ impl Spare {
         let promised: u64 = books.links.values().map(|it| rate(it.lane)).sum();
         let bar = plan.and_then(|it| it.bar);
         let is_barred = |lane| bar.is_some_and(|bar| greed(&greedy, source, lane) > bar);
-        let have_come = books.links.values().filter(|it| it.is_new).count() + 1;
-        let to_come = plan.map_or(0, |it| it.newcomers.saturating_sub(have_come)) as u64;
+        // Nobody else leaves room for a greedy source's next visits (B3900).
+        let is_greedy = greedy.contains(&source);
+        let rivals = books.links.values().filter(|it| is_greedy || !greedy.contains(&it.source));
+        let have_come = rivals.filter(|it| it.is_new).count() + 1;
+        let expected = |it: Plan| if is_greedy { it.newcomers } else { it.modest_newcomers };
+        let to_come = plan.map_or(0, expected).saturating_sub(have_come) as u64;
         let is_planned =
             |it: Lane| promised + rate(it) + to_come * it.lower().map_or(0, rate) <= room.planned;
         // The next mark will make room for that much. A link never steps up.
@@ -204,6 +210,7 @@ impl Spare {
         let greedy = books.greedy(room);
         let expected = books.links.values().filter(|it| it.is_new && books.links.len() > 1);
         let newcomers = expected.clone().count();
+        let modest_newcomers = expected.clone().filter(|it| !greedy.contains(&it.source)).count();
         // One burst ends nobody's visit for the sake of a second.
         let doubtful = newcomers.saturating_sub(books.plan().map_or(0, |it| it.newcomers)) as u64;
         let first_step =
@@ -221,7 +228,8 @@ impl Spare {
                 .map(|(youth, lane, source)| (greed(&greedy, source, lane), Reverse(youth), lane)),
         );
         let total = line.iter().map(|(.., lane)| rate(*lane)).sum();
-        let mut plan = Plan { made_at: Instant::now(), newcomers, rate: total, bar: None };
+        let mut plan =
+            Plan { made_at: Instant::now(), newcomers, modest_newcomers, rate: total, bar: None };
         while plan.rate > room.planned
             && let Some((greed, age @ Reverse((.., serial)), lane)) = line.pop()
         {
@@ -445,7 +453,7 @@ mod tests {
             let slowest = lanes.iter().map(|it| it.down_rate()).min().unwrap();
             assert!(lanes.iter().filter_map(|it| it.lower()).all(|it| it.down_rate() <= slowest));
             let share = lent / guard.room.planned as f64;
-            assert!(mark < 3 || (0.95..1.02).contains(&share), "{share} at mark {mark}");
+            assert!(mark < 4 || (0.95..1.02).contains(&share), "{share} at mark {mark}");
             guard.pass_mark().await;
         }
         assert_eq!(guard.lanes(), [Walk; 490]);
@@ -459,7 +467,7 @@ mod tests {
         guard.pass_mark().await;
         assert_eq!(guard.lanes(), [Sprint]);
         (1..100).for_each(|it| guard.arrive(it));
-        assert!(guard.spare.lent() <= guard.room.most && guard.lanes().len() > 15);
+        assert!(guard.spare.lent() <= guard.room.most && guard.lanes().len() > 10);
     }
 
     #[tokio::test(start_paused = true)]
@@ -468,11 +476,11 @@ mod tests {
         [1, 2, 2, 2, 2, 2, 2, 2, 2, 2].into_iter().for_each(|it| guard.arrive(it));
         guard.pass_mark().await;
         guard.arrive(3);
-        assert_eq!(guard.lanes(), [&[Sprint][..], &[Jog; 6], &[Sprint; 4]].concat());
+        assert_eq!(guard.lanes(), [&[Sprint][..], &[Jog; 9], &[Sprint]].concat());
 
         guard.room.links = 11;
         guard.arrive(2);
-        assert!(guard.visits[7].1.1.is_revoked() && guard.lanes().len() == 11);
+        assert!(guard.visits[1].1.1.is_revoked() && guard.lanes().len() == 11);
     }
 
     #[tokio::test(start_paused = true)]

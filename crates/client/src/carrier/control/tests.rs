@@ -187,10 +187,10 @@ fn a_visit_keeps_its_timetable_and_warm_links_come_only_after_it() {
     let mut bench = Bench::visitor();
     assert!(bench.is_booked);
     for (second, lane, tails) in [
-        (55, Lane::Sprint, Lane::Sprint),
-        (56, Lane::Sprint, Lane::Jog),
-        (59, Lane::Sprint, Lane::Jog),
-        (60, Lane::Jog, Lane::Jog),
+        (115, Lane::Sprint, Lane::Sprint),
+        (116, Lane::Sprint, Lane::Jog),
+        (119, Lane::Sprint, Lane::Jog),
+        (120, Lane::Jog, Lane::Jog),
         (569, Lane::Jog, Lane::Trot),
         (579, Lane::Trot, Lane::Trot),
     ] {

@@ -139,7 +139,8 @@ impl Dispatcher {
         let window = |load: &Load| {
             let lane = load.pipe.lane;
             let wait = load.backlog(flow, now) - load.reading(flow);
-            let ahead = if load.awaits_partner(now) { ahead(lane) * 3 / 8 } else { ahead(lane) };
+            // On `sprint` that leaves the partner half of a stack.
+            let ahead = if load.awaits_partner(now) { ahead(lane) * 9 / 16 } else { ahead(lane) };
             lane.circuit_bytes_in(Direction::Down, ahead).max(AHEAD_BYTES_MIN) + wait
         };
         let usable =

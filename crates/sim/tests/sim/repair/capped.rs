@@ -179,6 +179,8 @@ fn a_loss_takes_nothing_from_visits_while_disks_are_nearly_empty() {
         visitor.ready().await;
         assert_eq!(step(), Some(Lane::Sprint));
         sleep(4 * PROMPT + shelf_net::visit::MARK).await;
+        assert_eq!(step(), Some(Lane::Sprint));
+        sleep(4 * PROMPT).await;
         assert_eq!(step(), Some(Lane::Jog));
     });
 }

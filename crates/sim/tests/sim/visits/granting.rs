@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::*;
 
-/// One server in each house, whose middle has room for two visits and a little more.
+/// One server in each house, whose middle has room for three visits and a little more.
 fn narrow(world: &World) -> Cluster {
     let limits = Limits { bandwidth: Some(4_000_000), ..Limits::default() };
     let plan = ClusterSpec { servers: 3, seed_stripes: 0, limits, ..ClusterSpec::default() };
@@ -34,7 +34,7 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
         let cluster = narrow(&world);
         let mut visitors = Vec::new();
         let mut grants = Vec::new();
-        // One more than fit on `jog`.
+        // More than fit on `jog`.
         for _ in 0..8 {
             sleep(until_mark(&cluster) + seconds(6.5)).await;
             let before = Vec::from_iter(visitors.iter().map(step));
@@ -46,8 +46,8 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
             assert!(visitors.iter().map(step).eq(expected), "one stepped down off the marks");
         }
         let steps = || Vec::from_iter(visitors.iter().map(step));
-        assert_eq!(grants, ["sprint", "sprint", "sprint", "jog", "sprint", "jog", "jog", "jog"]);
-        assert_eq!(steps(), [&[Some(Lane::Trot)][..], &[Some(Lane::Jog); 7]].concat());
+        assert_eq!(grants, ["sprint", "sprint", "sprint", "sprint", "sprint", "jog", "jog", "jog"]);
+        assert_eq!(steps(), [&[Some(Lane::Trot); 2][..], &[Some(Lane::Jog); 6]].concat());
         assert!(visitors.iter().all(|it| it.carrier().status().ready));
 
         let crowd: Vec<_> = (0..48).map(|_| cluster.reader()).collect();
@@ -130,7 +130,7 @@ fn a_visit_that_found_room_for_one_leg_gets_its_second_once_there_is_more() {
         let port = |index| {
             Some(match index {
                 0 => 20_000_000,
-                _ if index % 3 == 1 => 2_500_000,
+                _ if index % 3 == 1 => 1_667_000,
                 _ => 5_000_000,
             })
         };

@@ -78,7 +78,7 @@ fn a_step_keeps_the_link_and_its_legs_and_leaves_no_gap_and_servers_get_the_room
             let lent_at_first = cluster.metric("fast_start_rate_bytes");
 
             // The fetches span the end of the burst.
-            sleep(2 * MARK).await;
+            sleep(5 * MARK).await;
             assert_eq!(step(&client), Some(Lane::Sprint));
             let began = Instant::now();
             let fetch = async |turn: u32| {
@@ -91,7 +91,7 @@ fn a_step_keeps_the_link_and_its_legs_and_leaves_no_gap_and_servers_get_the_room
             assert!(began.elapsed() > MARK * 3 / 2 && dials.take().is_empty());
             assert_eq!(step(&client), Some(Lane::Jog));
             let share = cluster.metric("fast_start_rate_bytes") / lent_at_first;
-            assert!((0.3..0.45).contains(&share), "{share}");
+            assert!((0.46..0.68).contains(&share), "{share}");
         })
     });
 }

@@ -10,12 +10,15 @@ use tokio::time::sleep;
 
 use super::*;
 
+/// What `sprint` needs for a megabyte, and 1.11 s more.
+const MEGABYTE_WAIT: f64 = MIB as f64 / Lane::Sprint.down_rate() as f64 + 1.11;
+
 fn start(world: &World) -> Cluster {
     Cluster::start(world, ClusterSpec { servers: 30, ..ClusterSpec::default() })
 }
 
 #[test]
-fn b1911_a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
+fn b1911_a_megabyte_takes_under_three_seconds_and_any_frozen_hop_adds_under_three() {
     crate::in_parallel(1..=4, |seed| freeze_each_hop(*seed));
 }
 
@@ -27,7 +30,7 @@ fn b2541_hiding_lost_packets_does_not_slow_a_megabyte() {
             document.wait(&client).await
         })
     });
-    assert!(waits.iter().all(|it| *it < seconds(2.3)), "B2541: {waits:.2?}");
+    assert!(waits.iter().all(|it| *it < seconds(MEGABYTE_WAIT)), "B2541: {waits:.2?}");
 }
 
 async fn start_wide(world: &World) -> (Cluster, Document, SimClient) {
@@ -41,7 +44,7 @@ async fn start_wide(world: &World) -> (Cluster, Document, SimClient) {
 fn freeze_each_hop(seed: u64) {
     World::run(seed, async |world| {
         let (cluster, document, client) = start_wide(&world).await;
-        assert!(document.wait(&client).await < seconds(2.3));
+        assert!(document.wait(&client).await < seconds(MEGABYTE_WAIT));
         for hop in [2, 1, 0] {
             let server = cluster.server(&client.carrier().visit_circuits()[0].path()[hop]);
             let freeze = async {
@@ -49,7 +52,7 @@ fn freeze_each_hop(seed: u64) {
                 server.machine.pause();
             };
             let (wait, ()) = tokio::join!(document.wait(&client), freeze);
-            assert!(wait < seconds(5.0), "hop {hop}: {wait:?}");
+            assert!(wait < seconds(MEGABYTE_WAIT + 2.7), "hop {hop}: {wait:?}");
             assert_eq!(step(&client), Some(due_step(&client)));
         }
     });
