@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
+import os
 import re
 from pathlib import Path
 
 from selenium import webdriver
 
 from .browser import Tab, every, query
-from .desk import BROWSERS, NEWEST, Desk, Suite
+from .desk import BROWSERS, MEGABYTE, NEWEST, Desk, Suite
 from .films import PLAYER, key_of, plays_at, sample
+from .paying import start_with_pass
 from .visitor import STORED, Visitor, at_site, open_held
 from .ways import erase
 
@@ -119,6 +121,21 @@ def the_clients_errors_and_warnings_come_in_the_chosen_language(desk: Desk) -> N
     is_all_in(tab, "ru")
 
 
+def a_reporter_reads_the_cost_and_the_review_in_persian(desk: Desk) -> None:
+    tab = desk.tab
+    start_with_pass(desk, "2MiB")
+    desk.write("خبر/۱", os.urandom(3 * MEGABYTE))
+    desk.write("خبر/.۲", b"hidden")
+    desk.review(desk.files / "خبر")
+    choose(tab, "fa")
+    tab.shows("#summary .cost", words("fa", "pass-cannot-pay").split("{")[0].strip())
+    tab.shows("#summary", words("fa", "skipped-hidden"))
+    text = " ".join([tab.text("#summary"), tab.text("#publish .allowance")])
+    without_names = re.sub(r"reporter1\w+", "", text.replace(str(desk.files), ""))
+    latin = set(re.findall(r"[A-Za-z]+", without_names))
+    assert latin == {"MiB", "desk"}, latin
+
+
 SUITES = [
     Suite(
         "reader",
@@ -132,4 +149,5 @@ SUITES = [
         browsers=BROWSERS,
     ),
     Suite("reader", [the_clients_errors_and_warnings_come_in_the_chosen_language]),
+    Suite("desk", [a_reporter_reads_the_cost_and_the_review_in_persian]),
 ]

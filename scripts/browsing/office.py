@@ -10,6 +10,7 @@ from selenium.webdriver.common.keys import Keys
 from .browser import every
 from .desk import Desk, Suite
 from .folders import press
+from .languages import choose, words
 
 SAVED = Path(__file__).parents[2] / "crates/document/tests/saved"
 
@@ -44,6 +45,18 @@ def an_office_table_has_each_figure_under_its_heading(desk: Desk) -> None:
     tab.check_accessibility()
 
 
+def the_marks_of_a_preview_follow_the_language(desk: Desk) -> None:
+    tab = desk.tab
+    publish(desk, "marked", ["report.docx"])
+    press(tab, "Read report.docx")
+    tab.shows("#viewer pre", "[deleted: The minister]")
+    choose(tab, "fa")
+    tab.shows("#viewer pre", f"[{words('fa', 'mark-deleted')}: The minister]")
+    tab.shows("#viewer pre", f"Orlov[{words('fa', 'mark-footnote')} 1]")
+    tab.check_fit()
+    choose(tab, "en")
+
+
 def an_office_sheet_shows_each_value_at_its_address(desk: Desk) -> None:
     tab, names = desk.tab, ["fees.xlsx", "fees.ods", "fees.xls"]
     publish(desk, "books", names)
@@ -68,6 +81,7 @@ SUITES = [
         "reader",
         [
             an_office_table_has_each_figure_under_its_heading,
+            the_marks_of_a_preview_follow_the_language,
             an_office_sheet_shows_each_value_at_its_address,
         ],
     )

@@ -28,10 +28,14 @@ pub fn error_of(refusal: &Refusal) -> JsValue {
     if refusal.cause == Cause::Outage {
         error.set_name("Outage");
     }
-    let notice = JSON::parse(&serde_json::json!(refusal.notice).to_string());
+    let notice = value_of(&refusal.notice);
     // Without a notice, the page shows the error's own words.
     let _ = notice.and_then(|notice| Reflect::set(&error, &"notice".into(), &notice));
     error.into()
+}
+
+pub fn value_of(notice: &Notice) -> Result<JsValue, JsValue> {
+    JSON::parse(&serde_json::json!(notice).to_string())
 }
 
 fn notice_of_start(error: &StartError) -> Notice {

@@ -31,7 +31,7 @@ use wasm_bindgen_futures::{JsFuture, future_to_promise};
 
 use crate::{
     Choices, Running,
-    failure::{Failure, error_of},
+    failure::{Failure, error_of, value_of},
     record, storage,
 };
 
@@ -239,7 +239,7 @@ impl Download {
         let (download, room) = (self.0.clone(), self.1.clone());
         until(cancelled, async move {
             let renamed = download.send(&room, &saver).await?;
-            Ok(Array::from_iter(renamed.into_iter().map(JsValue::from)))
+            Ok(Array::from_iter(renamed.iter().filter_map(|it| value_of(it).ok())))
         })
     }
 }

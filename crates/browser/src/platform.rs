@@ -43,19 +43,32 @@ impl Browser {
     /// An error names the site, and not a bridge's secret path.
     async fn through(&self, kind: &str, url: &str, to: Contact) -> io::Result<Box<dyn Stream>> {
         let url = url.parse::<WebAddress>().ok().filter(|it| self.directory.network().may_open(it));
-        let url =
-            url.ok_or_else(|| Obstacle::passing(format!("a {kind} has no public HTTPS address")))?;
-        let failed = |what| match self.bridges.is_empty() {
-            // People quote errors, and a list of guards would identify them (R15).
-            true => Obstacle::passing(format!("a guard's website {what}")),
-            false => Obstacle::passing(format!("the bridge at {} {what}", url.host())),
-        };
-        let socket =
-            Socket::open(&url.to_string()).await.ok_or_else(|| failed("cannot be reached"))?;
-        tls::dial(&to, None, socket)
-            .await
-            .map_err(|_| failed("answers, but does not lead to its guard"))
+        let url = url.ok_or_else(|| {
+            let text = format!("a {kind} has no public HTTPS address");
+            Obstacle::coded("warning-no-https", &[], &text)
+        })?;
+        // People quote errors, and a list of guards would identify them (R15).
+        let bridge = (!self.bridges.is_empty()).then(|| url.host().to_string());
+        let socket = Socket::open(&url.to_string()).await;
+        let socket = socket.ok_or_else(|| out_of_reach(bridge.as_deref()))?;
+        tls::dial(&to, None, socket).await.map_err(|_| misleading(bridge.as_deref()))
     }
+}
+
+/// Without a `bridge`, it is a guard's own website.
+fn out_of_reach(bridge: Option<&str>) -> io::Error {
+    let Some(site) = bridge else {
+        let text = "a guard's website cannot be reached";
+        return Obstacle::coded("warning-website-unreachable", &[], text);
+    };
+    let text = format!("the bridge at {site} cannot be reached");
+    Obstacle::coded("warning-bridge-unreachable", &[("site", site)], &text)
+}
+
+fn misleading(bridge: Option<&str>) -> io::Error {
+    let text = "a guard's website answers, but does not lead to its guard";
+    let of_guard = || Obstacle::coded("warning-website-misleads", &[], text);
+    bridge.map_or_else(of_guard, Obstacle::bridge_misleads)
 }
 
 impl Platform for Browser {

@@ -15,6 +15,7 @@ use draft::Draft;
 pub use draft::Error;
 use shelf_format::printable::printable_path;
 use shelf_inspect::Checker;
+pub use shelf_inspect::clean::Refusal;
 
 /// What every user must be told of a clean copy.
 pub const CAUTION: &str = "The picture itself can still identify the camera, by its sensor's noise \

@@ -126,13 +126,14 @@ pub async fn dial<'a, T, F: Future<Output = io::Result<T>>>(
 ) -> io::Result<T> {
     let urls = || lines.iter().filter(|line| line.guard == guard).map(|line| &*line.url);
     let sites = urls().filter_map(|url| Some(url.parse::<WebAddress>().ok()?.host().to_string()));
-    let sites = Vec::from_iter(sites).join(" or ");
+    let sites = Vec::from_iter(sites);
     let tries = urls().map(through).collect();
     let mut dial = pin!(first_to_succeed(tries, NEXT_AFTER));
     if let Ok(outcome) = timeout(SILENT_AFTER, &mut dial).await {
         return outcome;
     }
-    let silence = Obstacle::passing(format!("the bridge at {sites} does not answer"));
+    let text = format!("the bridge at {} does not answer", sites.join(" or "));
+    let silence = Obstacle::coded("warning-bridge-silent", &[("site", &sites.join(" / "))], &text);
     obstacles.note::<()>(guard, &Err(silence), false);
     dial.await
 }

@@ -8,13 +8,18 @@ use serde::{Deserialize, Serialize};
 use crate::identity::ServerId;
 
 #[derive(
-    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
 )]
 #[error("{text}")]
 pub struct Obstacle {
     pub text: String,
     /// Whether it stops every connection until the user acts.
     pub is_lasting: bool,
+    /// The page's message for it, if it has one, and that message's arguments.
+    #[serde(skip)]
+    pub code: Option<&'static str>,
+    #[serde(skip)]
+    pub args: Vec<(&'static str, String)>,
 }
 
 /// What stopped the last dial of each server. Clones share it.
@@ -23,14 +28,28 @@ pub struct Obstacles(Arc<Mutex<BTreeMap<ServerId, Obstacle>>>);
 
 impl Obstacle {
     pub fn passing(text: impl Into<String>) -> io::Error {
-        // A stranger's certificate or answer may be quoted in it.
-        let text = text.into().replace(|it: char| !matches!(it, ' '..='~'), "?");
-        io::Error::other(Self { text, is_lasting: false })
+        io::Error::other(Self { text: plain(&text.into()), ..Self::default() })
+    }
+
+    /// A passing one that the page can tell in any language.
+    pub fn coded(code: &'static str, args: &[(&'static str, &str)], text: &str) -> io::Error {
+        let args = args.iter().map(|(name, value)| (*name, plain(value))).collect();
+        io::Error::other(Self { text: plain(text), is_lasting: false, code: Some(code), args })
+    }
+
+    pub fn bridge_misleads(site: &str) -> io::Error {
+        let text = format!("the bridge at {site} answers, but does not lead to its guard");
+        Self::coded("warning-bridge-misleads", &[("site", site)], &text)
     }
 
     pub fn of(error: &io::Error) -> Option<&Self> {
         error.get_ref()?.downcast_ref()
     }
+}
+
+/// A stranger's certificate or answer may be quoted in `text`.
+fn plain(text: &str) -> String {
+    text.replace(|it: char| !matches!(it, ' '..='~'), "?")
 }
 
 impl Obstacles {

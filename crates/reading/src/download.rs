@@ -8,6 +8,7 @@ use rawzip::ZipArchiveWriter;
 use shelf_browse::{
     BrowseError, Browser, Content, File, Folder, Member, Node, WHOLE_BYTES_MAX, Zip, below, split,
 };
+use shelf_client::status::Notice;
 use shelf_format::{folder::FolderError, printable::printable};
 
 use crate::{Answer, Choice, Refusal, Room, cursor::Cursor, names, zip_names::saved_paths};
@@ -106,7 +107,7 @@ impl Room {
 
 impl Download {
     /// Only if this succeeds has `receiver` got all of it. It lists the names that had to be changed.
-    pub async fn send(&self, room: &Room, receiver: &impl Receiver) -> Answer<Vec<String>> {
+    pub async fn send(&self, room: &Room, receiver: &impl Receiver) -> Answer<Vec<Notice>> {
         let sent = match &self.node {
             Node::Folder(folder) => self.send_zip(folder, room, receiver).await,
             Node::File(file) => send_file(file, room, receiver).await.map(|()| Vec::new()),
@@ -122,7 +123,7 @@ impl Download {
         folder: &Folder,
         room: &Room,
         receiver: &impl Receiver,
-    ) -> anyhow::Result<Vec<String>> {
+    ) -> anyhow::Result<Vec<Notice>> {
         let entries = self.entries_of(folder).await?;
         let ranges = || {
             entries.iter().filter_map(|(_, packed)| match packed {
@@ -140,7 +141,7 @@ impl Download {
         for (own, packed) in &entries {
             let path = saved.remove(own.as_slice()).ok_or(FolderError::Collision)?;
             if path.as_bytes() != own {
-                renamed.push(format!("{} as {}", printable(own), printable(&path)));
+                renamed.push((printable(own), printable(&path)));
             }
             let (cursor, mut range) = match packed {
                 Packed::Folder => {
@@ -167,7 +168,7 @@ impl Download {
         }
         zip.finish()?;
         receiver.take(&written.0.take()).await;
-        Ok(shortened(renamed))
+        Ok(renaming_notices(renamed))
     }
 
     /// By their paths in `folder`.
@@ -187,12 +188,15 @@ impl Download {
     }
 }
 
-/// As many `lines` about changed names as the page lists.
-pub fn shortened(mut lines: Vec<String>) -> Vec<String> {
-    let more = lines.len().saturating_sub(RENAMED_MAX);
-    lines.truncate(RENAMED_MAX);
-    lines.extend((more > 0).then(|| format!("and {more} more")));
-    lines
+/// As many lines as the page lists about `names`, each as it was published and as it was saved.
+pub fn renaming_notices(names: Vec<(String, String)>) -> Vec<Notice> {
+    let more = names.len().saturating_sub(RENAMED_MAX);
+    let lines = names.into_iter().take(RENAMED_MAX).map(|(name, saved)| {
+        let line = Notice::new("warning-renamed", format!("{name} as {saved}"));
+        line.with("name", name).with("saved", saved)
+    });
+    let rest = Notice::new("warning-more-renamed", format!("and {more} more")).with("count", more);
+    lines.chain((more > 0).then_some(rest)).collect()
 }
 
 async fn send_file(file: &File, room: &Room, receiver: &impl Receiver) -> anyhow::Result<()> {

@@ -40,7 +40,7 @@ use shelf_net::host::Host;
 pub use self::{
     article::{Draft, Preview},
     cursor::KEPT_PART_BYTES,
-    download::{Download, Parts, Receiver, shortened},
+    download::{Download, Parts, Receiver, renaming_notices},
     refusal::{Cause, Refusal, notice_of},
     shelf::{Choice, Item, Pasted},
 };

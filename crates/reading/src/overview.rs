@@ -50,7 +50,7 @@ impl Room {
             "proxied": status.proxy().is_some(),
             "hasPass": status.has_pass,
             "allowance": status.allowance.as_ref().map(|it| {
-                json!({ "left": it.left_bytes, "text": it.to_string(), "passId": it.pass_id })
+                json!({ "left": it.left_bytes, "notice": it.notice(), "passId": it.pass_id })
             }),
             "bridged": status.bridged_guards.is_some(),
             "drawing": self.drawing.progress(),

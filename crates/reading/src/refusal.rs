@@ -8,8 +8,8 @@ use shelf_browse::{
     search::{IndexError, QueryError, SearchError},
 };
 use shelf_client::{FetchError, carrier::HoldError, feeds::FollowError, status::Notice};
-use shelf_document::Error as DocumentError;
-use shelf_format::{KeyError, feed::AddressError, printable::printable};
+use shelf_document::{Doubt, Error as DocumentError, Flaw};
+use shelf_format::{KeyError, feed::AddressError, folder::FolderError, printable::printable};
 use shelf_net::bridge::LineError;
 use shelf_pdf::Error as PdfError;
 
@@ -32,6 +32,9 @@ pub enum Cause {
     /// The call's fields are wrong.
     Malformed,
 }
+
+/// Finds an error's code.
+type Coder = fn(&(dyn Error + 'static)) -> Notice;
 
 /// The errors that have no details of their own, with their codes.
 const PLAIN_ERRORS: &[(&dyn Error, &str)] = &[
@@ -62,6 +65,13 @@ const PLAIN_ERRORS: &[(&dyn Error, &str)] = &[
     (&HoldError::NoFaster, "error-no-faster"),
     (&HoldError::NotConnected, "error-not-connected"),
     (&HoldError::HasBegun, "error-hold-has-begun"),
+    (&FolderError::Version, "error-folder-newer"),
+    (&FolderError::Malformed, "error-folder-malformed"),
+    (&FolderError::FalseCount, "error-folder-false-count"),
+    (&FolderError::BadName, "error-folder-bad-name"),
+    (&FolderError::Collision, "error-folder-collision"),
+    (&FolderError::PathTooLong, "error-folder-long-path"),
+    (&FolderError::TooLarge, "error-folder-too-large"),
     (&BrowseError::NotAFile, "error-not-a-file"),
     (&BrowseError::NotAFolder, "error-not-a-folder"),
     (&ZipError::NotAZip, "error-no-zip"),
@@ -86,6 +96,13 @@ const PLAIN_ERRORS: &[(&dyn Error, &str)] = &[
     (&DocumentError::TooMuch, "error-document-too-much"),
     (&DocumentError::NoSuchAttachment, "error-no-such-attachment"),
     (&DocumentError::NoWorker, "error-no-document-worker"),
+    (&Flaw::Cut, "error-mail-cut"),
+    (&Flaw::BadEncoding, "error-mail-encoding"),
+    (&Flaw::UnknownEncoding, "error-mail-unknown-encoding"),
+    (&Flaw::BadHeaders, "error-mail-headers"),
+    (&Flaw::Elsewhere, "error-mail-piece"),
+    (&Doubt::Bounds, "error-mailbox-bounds"),
+    (&Doubt::Quoting, "error-mailbox-quoting"),
     (&ArticleError::TooLong, "error-article-too-long"),
     (&ArticleError::TooDeep, "error-article-too-deep"),
     (&ArticleError::TooManyNodes, "error-article-parts"),
@@ -121,14 +138,29 @@ impl From<Notice> for Refusal {
 impl Room {
     /// A failure of the client. If the connection is to blame, it says what is wrong with that.
     pub fn refusal(&self, error: impl Into<anyhow::Error>) -> Refusal {
-        let error = error.into();
+        self.refusal_by(error.into(), notice_of)
+    }
+
+    /// The same, for a caller that knows more errors than [`notice_of`] does.
+    pub fn refusal_by(&self, error: anyhow::Error, notice_of: Coder) -> Refusal {
         // By their words, since a transparent wrapper hides an error's type.
         let outages = [FetchError::Offline, FetchError::Busy, FetchError::Unreachable]
             .map(|it| it.to_string());
         let is_outage = error.chain().any(|cause| outages.contains(&cause.to_string()));
         let cause = if is_outage { Cause::Outage } else { Cause::Failed };
-        let notice = self.owner.status().blame(&*error).unwrap_or_else(|| notice_of(&*error));
-        Refusal { cause, notice }
+        let notice = self.owner.status().blame(&*error);
+        Refusal { cause, notice: notice.unwrap_or_else(|| own_notice(&error, notice_of)) }
+    }
+}
+
+/// An error that was made from a notice keeps it. One that has a notice as its context gives its
+/// cause to that as the `reason`.
+fn own_notice(error: &anyhow::Error, notice_of: Coder) -> Notice {
+    let Some(own) = error.downcast_ref::<Notice>() else { return notice_of(&**error) };
+    let whole = Notice { text: format!("{error:#}"), ..own.clone() };
+    match error.chain().nth(1) {
+        Some(cause) => whole.with("reason", notice_of(cause)),
+        None => whole,
     }
 }
 
@@ -146,23 +178,67 @@ fn coded(code: &'static str) -> Notice {
 }
 
 fn with_details(error: &(dyn Error + 'static)) -> Option<Notice> {
-    match error.downcast_ref() {
-        Some(LineError::Damaged(number)) => {
-            return Some(coded("error-bridge-damaged").with("number", *number));
-        }
-        Some(LineError::Version(number)) => {
-            return Some(coded("error-bridge-version").with("number", *number));
-        }
-        _ => {}
+    if let Some(SearchError::Browse(inner)) = error.downcast_ref() {
+        return with_details(inner);
     }
-    let (code, name) = match error.downcast_ref()? {
-        BrowseError::NoSuchPath(path) => ("error-no-such-path", printable(path)),
-        BrowseError::TooLarge(name) => ("error-too-large-to-read", printable(name)),
-        BrowseError::Zip(ZipError::Encrypted(name)) => ("error-zip-encrypted", name.clone()),
-        BrowseError::Zip(ZipError::Mismatch(name)) => ("error-zip-mismatch", name.clone()),
+    match error.downcast_ref() {
+        Some(BrowseError::Fetch(inner)) => with_details(inner),
+        Some(BrowseError::Zip(inner)) => with_details(inner),
+        Some(BrowseError::Document(inner)) => with_details(inner),
+        Some(BrowseError::NoSuchPath(path)) => {
+            Some(coded("error-no-such-path").with("name", printable(path)))
+        }
+        Some(BrowseError::TooLarge(name)) => {
+            Some(coded("error-too-large-to-read").with("name", printable(name)))
+        }
+        _ => (error.downcast_ref().and_then(of_fetch))
+            .or_else(|| error.downcast_ref().and_then(of_zip))
+            .or_else(|| error.downcast_ref().and_then(of_document))
+            .or_else(|| error.downcast_ref().and_then(of_bridges)),
+    }
+}
+
+fn of_fetch(error: &FetchError) -> Option<Notice> {
+    Some(match error {
+        FetchError::BadFolder(why) => coded("error-bad-folder").with("reason", notice_of(why)),
+        FetchError::Output(why) => coded("error-output").with("reason", why.to_string()),
+        _ => return None,
+    })
+}
+
+fn of_zip(error: &ZipError) -> Option<Notice> {
+    let named = |code, name: &String| coded(code).with("name", name.clone());
+    Some(match error {
+        ZipError::Encrypted(name) => named("error-zip-encrypted", name),
+        ZipError::Mismatch(name) => named("error-zip-mismatch", name),
+        ZipError::BadName(name) => named("error-zip-bad-name", name),
+        ZipError::Duplicate(name) => named("error-zip-duplicate", name),
+        ZipError::Method(name, how) => named("error-zip-method", name).with("method", how.clone()),
+        ZipError::FalseCount { said, found } => coded("error-zip-false-count")
+            .with("said", said.to_string())
+            .with("found", found.to_string()),
+        ZipError::Bomb { packed, size } => coded("error-zip-bomb")
+            .with("packed", packed.to_string())
+            .with("size", size.to_string()),
+        _ => return None,
+    })
+}
+
+fn of_document(error: &DocumentError) -> Option<Notice> {
+    let (code, reason) = match error {
+        DocumentError::Attachment(flaw) => ("error-inexact-attachment", notice_of(flaw)),
+        DocumentError::Message(doubt) => ("error-inexact-message", notice_of(doubt)),
         _ => return None,
     };
-    Some(coded(code).with("name", name))
+    Some(coded(code).with("reason", reason))
+}
+
+fn of_bridges(error: &LineError) -> Option<Notice> {
+    Some(match error {
+        LineError::Damaged(number) => coded("error-bridge-damaged").with("number", *number),
+        LineError::Version(number) => coded("error-bridge-version").with("number", *number),
+        _ => return None,
+    })
 }
 
 #[cfg(test)]
@@ -186,6 +262,15 @@ mod tests {
         let missing = notice_of(&BrowseError::NoSuchPath(b"a\x1b".to_vec()));
         let args = coded("").with("name", printable("a\x1b")).args;
         assert_eq!((missing.code, missing.args), (Some("error-no-such-path"), args));
+    }
+
+    #[test]
+    fn a_notice_as_context_has_its_cause_as_the_reason() {
+        let context = Notice::new("error-no-article", "no article");
+        let error = anyhow::Error::from(KeyError::Damaged).context(context.clone());
+        let whole = Notice { text: format!("no article: {}", KeyError::Damaged), ..context };
+        let expected = whole.with("reason", notice_of(&KeyError::Damaged));
+        assert_eq!(own_notice(&error, notice_of), expected);
     }
 
     #[test]

@@ -5,6 +5,7 @@ import { whileArriving } from "./arriving.js";
 import { bytes } from "./format.js";
 import { arrowKeys } from "./input.js";
 import { joined, t } from "./language.js";
+import { headerLabel, marker } from "./marks.js";
 import { pdfReader } from "./pdf.js";
 import { prose } from "./prose.js";
 import { tableReader } from "./tables.js";
@@ -15,6 +16,7 @@ const CUT = t("some-of-this-file");
 const START = t("this-is-only-the-start");
 const WORDS_ONLY = t("this-is-the-documents-text");
 const OFFICE_NAME = /\.(doc[xm]?|dotx|od[tp]|pptx?)$/i;
+const HTML_NAME = /\.x?html?$/i;
 
 /** Gives the element that shows `file`. `note` is its status line. */
 export async function documentReader(file, note, signal, actions) {
@@ -25,16 +27,19 @@ export async function documentReader(file, note, signal, actions) {
   setText(note, joined([isCut && CUT, isStart && START, OFFICE_NAME.test(file.name) && WORDS_ONLY]));
   if (isCut) note.className = "notice";
   const all = isStart && make("p", {}, make("button", { className: "whole", onclick: () => actions.replace({ ...file, whole: true }) }, t("fetch-all", { size: bytes(file.size) })));
-  const reader = make("div", { className: OFFICE_NAME.test(file.name) ? "document prose" : "document" }, all, tables ? tableReader(tables, file.sought) : mail ? mailReader(mail, file, actions) : textBox(text, file, OFFICE_NAME.test(file.name) ? prose : withMark));
+  const reader = make("div", { className: OFFICE_NAME.test(file.name) ? "document prose" : "document" }, all, tables ? tableReader(tables, file.sought) : mail ? mailReader(mail, file, actions) : textBox(text, file, drawerFor(file.name)));
   requestAnimationFrame(() => reader.querySelector("mark")?.scrollIntoView({ block: "nearest", inline: "nearest" }));
   return reader;
 }
+
+/** Plain text has no marks of ours. */
+const drawerFor = (name) => (OFFICE_NAME.test(name) ? prose : HTML_NAME.test(name) ? marker() : withMark);
 
 const textBox = (text, { sought }, draw = prose) => make("pre", { tabIndex: 0 }, ...draw(text.replace(/\r\n?/g, "\n"), sought));
 
 /** A mailbox has only attachments, which are its messages. */
 function mailReader({ headers, body, attachments }, file, actions) {
-  const header = ([name, value]) => make("div", {}, make("dt", {}, name), make("dd", {}, make("bdi", {}, ...withMark(value, file.sought))));
+  const header = ([name, value]) => make("div", {}, make("dt", {}, headerLabel(name)), make("dd", {}, make("bdi", {}, ...withMark(value, file.sought))));
   const count = attachments.length;
   const title = headers.length > 0 || body ? t("attachments", { count }) : t("messages", { count });
   return make(

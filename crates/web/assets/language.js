@@ -84,7 +84,7 @@ function sentence(text) {
 }
 
 /** Words of the client or the browser that have no message. @param {string} text */
-export const untranslated = (text) => t("untranslated", { text });
+const untranslated = (text) => t("untranslated", { text });
 
 /** @param {Notice} notice @returns {Phrase} */
 export function phraseOf({ code, args = {}, text = "" }) {

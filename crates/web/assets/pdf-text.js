@@ -1,6 +1,7 @@
 // A page's words, laid unseen over its picture, so that they can be selected and marked.
 
 import { t } from "./language.js";
+import { noteLabel } from "./marks.js";
 import { foreign, make } from "./view.js";
 
 const WORDS_MAX = 20_000;
@@ -18,7 +19,7 @@ export function showText({ words, notes }, height, layer, list) {
   layer.replaceChildren();
   for (const { text, element } of pieces) if (element) layer.append(element, ...(text.endsWith("\n") ? [make("br")] : []));
 
-  const rows = notes.map(({ label, text }) => make("p", {}, label && foreign(label, "label"), label && ": ", foreign(text)));
+  const rows = notes.map(({ label, text }) => make("p", {}, label && foreign(noteLabel(label), "label"), label && ": ", foreign(text)));
   list.replaceChildren(make("h3", {}, t("comments-form-entries-and-attachments")), ...rows);
   list.hidden = rows.length === 0;
   return [...pieces, ...notes.map(({ text }, index) => ({ text: `${text}\n`, element: rows[index] }))];

@@ -143,7 +143,7 @@ async function review(draft) {
   setText(byId("post-status"), t("reading-the-feed-and-the-story"));
   try {
     const reviewed = await call("review-post", draft);
-    if (reviewed.cost?.fits === false) throw new Failure("nothing-posted-at-that-cost", { reason: { text: reviewed.cost.text } });
+    if (reviewed.cost?.fits === false) throw new Failure("nothing-posted-at-that-cost", { reason: reviewed.cost.notice });
     return reviewed;
   } finally {
     isReviewing = false;

@@ -1,14 +1,15 @@
 // The text of a document or a mail, with its tables. The document crate's `flow.rs` gives their marks.
 
-import { make, withMark } from "./view.js";
+import { marker } from "./marks.js";
+import { make } from "./view.js";
 
 const [TABLE, TABLE_END, WIDER, LINE_END] = ["\x1c", "\x1d", "\x1f", "\u2028"];
 /** Past these a browser would crash or stall, so the marks are shown as bars. */
 const [DEPTH_MAX, CELLS_MAX] = [32, 50_000];
 
 /** Gives nodes, with a mark on the text `sought`. */
-export function prose(text, sought) {
-  if (!text.includes(TABLE)) return withMark(text, sought);
+export function prose(text, sought, draw = marker()) {
+  if (!text.includes(TABLE)) return draw(text, sought);
   const root = make("div");
   /** The root, and the last cell of each open table. */
   const open = [root];
@@ -23,15 +24,15 @@ export function prose(text, sought) {
     } else if (part === TABLE || (undrawn && part === TABLE_END)) {
       undrawn += part === TABLE ? 1 : -1;
       cell.append("\n");
-    } else if (undrawn) cell.append(...withMark(part.replace("\t", " | ").replace(/[\x1f\u2028]/g, " "), sought));
-    else if (depth === 0) cell.append(...withMark(part, sought));
+    } else if (undrawn) cell.append(...draw(part.replace("\t", " | ").replace(/[\x1f\u2028]/g, " "), sought));
+    else if (depth === 0) cell.append(...draw(part, sought));
     else if (part === TABLE_END) open.pop();
     else if (part === WIDER) cell.colSpan = 1 + ++covered[depth];
     else if (part === "\t" && covered[depth] > 0) covered[depth]--;
     else if (part === "\t" && cells < 2 * CELLS_MAX) open[depth] = addCell(cell.parentNode);
     else if (part === "\n" && cells < CELLS_MAX) [open[depth], covered[depth]] = [addRow(cell.parentNode.parentNode), 0];
     else if (part === "\n" || part === "\t") [open.length, undrawn] = [depth, 1];
-    else cell.append(...withMark(part.replaceAll(LINE_END, "\n"), sought));
+    else cell.append(...draw(part.replaceAll(LINE_END, "\n"), sought));
   }
   return [root];
 }

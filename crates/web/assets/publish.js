@@ -7,6 +7,7 @@ import { Failure } from "./failure.js";
 import { explain, t } from "./language.js";
 import { pick } from "./picker.js";
 import { chosenOptions, showOptions } from "./publish-options.js";
+import { STEPS } from "./review-words.js";
 import { onState, refresh, state } from "./state.js";
 import { canClean, describe, describeCleaning } from "./summary.js";
 import { showPanel } from "./tabs.js";
@@ -74,7 +75,8 @@ function showStep({ doing, done, total }) {
   byId("step").hidden = !doing || byId("reviewing").textContent === "";
   if (total) Object.assign(bar, { max: total, value: done });
   else bar.removeAttribute("value");
-  setText(text, total ? t("step-done-of", { doing, done, total }) : t("step-done", { doing, done }));
+  const step = STEPS[doing] ?? doing;
+  setText(text, total ? t("step-done-of", { doing: step, done, total }) : t("step-done", { doing: step, done }));
 }
 
 /** Shows the article as readers will get it, from the bytes that the summary describes. */

@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { joined, t } from "./language.js";
+import { marker } from "./marks.js";
 import { append, fill, foreign, make } from "./view.js";
 import { lineRate } from "./waits.js";
 
@@ -41,7 +42,8 @@ export async function moreResults({ item }, listing, row, signal) {
 
 function showSnippet({ file, line }, [before, match, after, ...aboutMail]) {
   file.sought = match;
-  fill(line, before, ...(match ? [make("mark", {}, match), after] : []));
+  const draw = marker();
+  fill(line, ...draw(before), ...(match ? [make("mark", {}, match), ...draw(after)] : []));
   if (aboutMail.length > 0) line.prepend(make("strong", {}, ...aboutMail.flatMap((it) => [" · ", foreign(it)]).slice(1)), make("br"));
 }
 

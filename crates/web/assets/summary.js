@@ -2,25 +2,15 @@
 
 import { call } from "./api.js";
 import { DETAIL_KINDS } from "./detail-kinds.js";
-import { bytes, duration } from "./format.js";
-import { joined, t, untranslated } from "./language.js";
+import { bytes, duration, number } from "./format.js";
+import { joined, phraseOf, t } from "./language.js";
+import { SKIPPED, UNREAD } from "./review-words.js";
 import { attempt, foreign, make, quiet, setText } from "./view.js";
 
 const ROWS_PER_PAGE = 200;
 /** A list this short starts open. */
 const OPEN_ROWS_MAX = 5;
 const CLEANED_FORMATS = ["JPEG", "PNG", "WebP", "HEIF", "MP4"];
-const REASONS = {
-  unknown_format: t("unread-unknown-format"),
-  data_track: t("unread-data-track"),
-  damaged: t("unread-damaged"),
-  encrypted: t("unread-encrypted"),
-  too_large: t("unread-too-large"),
-  too_deep: t("unread-too-deep"),
-  too_many: t("unread-too-many"),
-  broke_off: t("unread-broke-off"),
-  not_drawn: t("unread-not-drawn"),
-};
 
 /** A list that opens under `title`, and makes its rows a page at a time. `values` needs a `length`, and a `slice` that may be async. */
 export function longList(title, values, describe, className = "") {
@@ -42,10 +32,10 @@ export function longList(title, values, describe, className = "") {
 }
 
 /** What a publish or a post will take of the allowance, and leave. */
-export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, untranslated(text));
+export const costLine = ({ fits, notice }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, phraseOf(notice));
 
 /** The summary's paragraphs and lists. */
-export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted, fast_videos } }, { lane }) {
+export function describe({ id, counts, idleExcludes, base, cost: notice, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted, fast_videos } }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(t("title-and-count", { title, count: values.length }), values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
@@ -62,17 +52,17 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
     base !== null && make("p", {}, t("this-is-a-new-edition", { base: foreign(base) })),
     paths && make("p", {}, index ? t("its-search-index-adds", { size: bytes(index.bytes), count: index.not_indexed }) : t("readers-will-not-be-able")),
     make("p", {}, t("time-about-on-the-lane", { time: duration(seconds), lane: lane.name })),
-    cost && make("p", {}, costLine(cost)),
+    cost && make("p", {}, costLine({ fits: cost.fits, notice })),
     others.length > 0 && make("p", {}, t("these-details-could-identify")),
     ...detailLists(others, files),
-    fast_videos && make("p", { className: "caution" }, untranslated(`${fast_videos.warning}. ${fast_videos.next_step}`)),
+    fast_videos && make("p", { className: "caution" }, stallAdvice(fast_videos)),
     fast_videos && list(t("videos-that-will-stall"), files.filter(({ video_rate }) => video_rate > fast_videos.visit_rate), ({ name }) => foreign(name)),
     with_keys.length > 0 && make("p", { className: "caution" }, t("readers-can-open-the-keys")),
     list(t("files-with-keys"), with_keys, (path) => foreign(path)),
     list(t("files-only-partly-checked"), covered("partial"), withGaps),
     list(t("files-not-checked"), covered("not_checked", "unreadable"), withGaps),
     unlisted > 0 && make("p", {}, t("more-files-not-checked-too", { unlisted })),
-    list(t("left-out"), skipped, ({ name, reason }) => [foreign(name), quiet(` (${reason})`)]),
+    list(t("left-out"), skipped, ({ name, reason }) => [foreign(name), quiet(" (", SKIPPED[reason] ?? reason, ")")]),
     paths && list(t("files-and-folders"), paths, (path) => foreign(path)),
     make("p", {}, t("no-check-finds-everything")),
     strong(t("publishing-cannot-be-undone-whoever")),
@@ -84,12 +74,17 @@ export const canClean = ({ files }) => files.some(({ format, details, unread }) 
 
 /** What became of each original. */
 export function describeCleaning({ shown, copies, leftOut }) {
-  const row = ({ name, note }) => [foreign(name), quiet(": ", foreign(note))];
+  const row = (name, note) => [foreign(name), quiet(": ", note)];
   return [
     make("p", { className: "notice" }, t("this-summary", { path: foreign(shown), caution: t("clean-copy-can-identify") })),
-    leftOut.length > 0 && longList(t("not-cleaned-and-left-out", { count: leftOut.length }), leftOut, row, "caution"),
-    longList(t("hashes-for-a-court"), copies, row),
+    leftOut.length > 0 && longList(t("not-cleaned-and-left-out", { count: leftOut.length }), leftOut, ({ name, note }) => row(name, phraseOf(note)), "caution"),
+    longList(t("hashes-for-a-court"), copies, ({ name, note }) => row(name, foreign(note))),
   ].filter(Boolean);
+}
+
+function stallAdvice({ visit_rate, next_step }) {
+  const megabits = number(visit_rate * 8e-6, { minimumFractionDigits: 1, maximumFractionDigits: 1 });
+  return t("video-will-stall", { megabits, command: foreign(next_step.slice(next_step.indexOf("ffmpeg"))) });
 }
 
 function coveredText(kind, files) {
@@ -107,6 +102,6 @@ function detailLists(kinds, files) {
 }
 
 function withGaps({ name, error, unread }) {
-  const gaps = [error, ...unread.map(({ part, reason }) => joined([part, REASONS[reason] ?? reason], ": "))].filter(Boolean);
+  const gaps = [error, ...unread.map(({ part, reason }) => joined([part, UNREAD[reason] ?? reason], ": "))].filter(Boolean);
   return [foreign(name), gaps.length > 0 && quiet(" (", foreign(joined(gaps, "; ")), ")")];
 }

@@ -2,6 +2,7 @@
 
 import { number } from "./format.js";
 import { t } from "./language.js";
+import { marker, noteLabel } from "./marks.js";
 import { prose } from "./prose.js";
 import { foreign, make, setText, withMark } from "./view.js";
 
@@ -29,7 +30,8 @@ export function tableReader(tables, sought) {
 function sheet({ name, rows, spellings, notes }, firstRow, sought) {
   const width = rows.reduce((widest, row) => Math.max(widest, row.length), 0);
   const noted = notes.length > 0 && make("dl", { className: "sheet-notes" });
-  for (const [label, text] of notes) noted.append(make("dt", { className: "quiet" }, label), make("dd", { dir: "auto" }, ...prose(text, sought)));
+  const drawNote = marker();
+  for (const [label, text] of notes) noted.append(make("dt", { className: "quiet" }, noteLabel(label)), make("dd", { dir: "auto" }, ...prose(text, sought, drawNote)));
   if (width === 0) return noted || make("p", { className: "quiet" }, t("this-sheet-is-empty"));
   const perPage = Math.min(ROWS_PER_PAGE, Math.ceil(CELLS_PER_PAGE / width));
   const [body, status] = [make("tbody"), make("span", { className: "quiet", role: "status" })];
@@ -39,14 +41,16 @@ function sheet({ name, rows, spellings, notes }, firstRow, sought) {
   const spelled = new Map(spellings.map(([row, column, others]) => [`${row} ${column}`, others]));
   const cell = (text = "", others = []) => {
     const found = sought && !text.includes(sought) && others.find((other) => other.includes(sought));
-    const content = withMark(found ? `${text} (${found})` : text, sought);
+    const content = draw(found ? `${text} (${found})` : text, sought);
     return make("td", { dir: "auto", className: NUMBER.test(text) ? "number" : "", title: others[0] ?? "" }, make("div", {}, ...content));
   };
   const line = (row, index) => make("tr", {}, make("th", { scope: "row" }, number(start + index + 1)), ...columns.map((_, column) => cell(row[column], spelled.get(`${start + index} ${column}`))));
-  let start;
+  let start, draw;
   const turnTo = (wanted) => {
     if (wanted < 0 || wanted >= rows.length) return;
     start = wanted;
+    // A CSV file has no name, and no marks.
+    draw = name ? marker() : withMark;
     const end = Math.min(rows.length, start + perPage);
     body.replaceChildren(...rows.slice(start, end).map(line));
     frame.scrollTop = 0;

@@ -4,7 +4,7 @@ import { call } from "./api.js";
 import { bytes, duration, moment } from "./format.js";
 import { arrowKeys } from "./input.js";
 import { keyBox } from "./key.js";
-import { joined, phraseOf, t, untranslated } from "./language.js";
+import { joined, phraseOf, t } from "./language.js";
 import { pickSaveFolder } from "./picker.js";
 import { ask } from "./question.js";
 import { isMoving, onState, refresh } from "./state.js";
@@ -131,11 +131,11 @@ class Row {
       addEventListener("locked", () => this.transfer.resumable && this.advise(KEY_STAYS_LEFT));
       this.element.append(box);
     }
-    if (renamed?.length > 0) this.element.append(longList(t("names-that-had"), renamed, (line) => foreign(line)));
+    if (renamed?.length > 0) this.element.append(longList(t("names-that-had"), renamed, phraseOf));
   }
 
   describe() {
-    return joined([this.describePhase(), this.transfer.surcharge && untranslated(this.transfer.surcharge)], "\n");
+    return joined([this.describePhase(), this.transfer.surcharge && t("post-became-dearer", { amount: this.transfer.surcharge })], "\n");
   }
 
   describePhase() {

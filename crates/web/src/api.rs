@@ -14,11 +14,10 @@ use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 use shelf_client::status::Notice;
 use shelf_reading::Cause;
-use shelf_sdk::KeepError;
 
 use super::{
-    Site, assets, gate, overview, peer::Caller, picker, posting, publishing, settings, stream,
-    transfers, unfinished, waiting,
+    Site, assets, gate, notices, overview, peer::Caller, picker, posting, publishing, settings,
+    stream, transfers, unfinished, waiting,
 };
 
 /// Room for a whole pasted message.
@@ -133,22 +132,11 @@ impl IntoResponse for Refusal {
 impl Site {
     /// A failure of the client, in the words that the commands use too.
     pub fn refusal(&self, error: impl Into<anyhow::Error>) -> Refusal {
-        let mut refusal = Refusal::from(self.room.refusal(error));
-        refusal.1 = with_keeping_code(refusal.1);
-        refusal
+        self.explain(error).into()
     }
-}
 
-/// Only the program keeps follows in this way, so `shelf_reading` does not know these errors.
-fn with_keeping_code(notice: Notice) -> Notice {
-    let is = |error: KeepError| error.to_string() == notice.text;
-    if is(KeepError::Short) {
-        Notice::new("error-kept-short-passphrase", notice.text)
-    } else if is(KeepError::Wrong) {
-        Notice::new("error-kept-wrong-passphrase", notice.text)
-    } else if is(KeepError::Locked) {
-        Notice::new("error-kept-locked", notice.text)
-    } else {
-        notice
+    /// The same, with its cause.
+    pub fn explain(&self, error: impl Into<anyhow::Error>) -> shelf_reading::Refusal {
+        self.room.refusal_by(error.into(), notices::notice_of)
     }
 }

@@ -6,6 +6,7 @@ mod api;
 mod assets;
 mod cleaning;
 mod gate;
+mod notices;
 mod overview;
 mod owner;
 mod peer;

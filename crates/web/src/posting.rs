@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use shelf_client::status::Notice;
 use shelf_client::{
     Kind,
     feeds::{Post, Preview},
@@ -60,7 +61,10 @@ pub async fn create(site: Shared, Json(new): Json<NewFeed>) -> Answer {
         let name = names::save_name(format!("{}.feed", secret.name()).as_bytes());
         let folder = new.folder.into_path();
         let path = names::numbered(&folder, &name).find(|path| path.symlink_metadata().is_err());
-        let path = path.context("too many files have this name. Choose another folder")?;
+        let path = path.context(Notice::new(
+            "error-feed-name-taken",
+            "too many files have this name. Choose another folder",
+        ))?;
         shelf_sdk::write_feed_secret(&path, &secret)?;
         Ok(view(&path, &secret))
     };
@@ -103,9 +107,9 @@ pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
             "feed": printable(feed.name()), "fingerprint": feed.address().fingerprint(),
             "story": printable(&story.name), "size": story.size,
             "isFolder": story.kind == Kind::Folder,
-            "caution": cost.as_ref().and_then(|cost| cost.caution.as_ref()),
+            "caution": cost.as_ref().and_then(|cost| cost.caution_notice()),
             "corrects": corrects.map(printable), "changesFile": changes_file, "gap": gap,
-            "cost": cost.map(|cost| json!({ "fits": cost.fits(), "text": cost.to_string() })),
+            "cost": cost.map(|cost| json!({ "fits": cost.fits(), "notice": cost.notice() })),
         }))
     };
     review.await.map(Json).map_err(|error| site.refusal(error))
@@ -148,12 +152,16 @@ impl Draft {
 async fn read(site: &Site, path: &Path) -> Result<FeedSecret, Refusal> {
     let path = path.to_owned();
     let read = move || {
-        let parse = || -> Result<_> {
-            // A named pipe would keep the page waiting.
-            anyhow::ensure!(!path.metadata().is_ok_and(|it| !it.is_file()), "it is not a file");
-            Ok(FeedSecret::parse(&shelf_runtime::files::read_text(&path)?)?)
+        let shown = printable_path(&path);
+        let unusable = |code, why| {
+            let text = format!("cannot use {shown} as the feed{why}");
+            Notice::new(code, text).with("path", shown.clone())
         };
-        parse().with_context(|| format!("cannot use {} as the feed", printable_path(&path)))
+        // A named pipe would keep the page waiting.
+        let is_special = path.metadata().is_ok_and(|it| !it.is_file());
+        anyhow::ensure!(!is_special, unusable("error-feed-is-no-file", ": it is not a file"));
+        let parse = || anyhow::Ok(FeedSecret::parse(&shelf_runtime::files::read_text(&path)?)?);
+        parse().context(unusable("error-bad-feed-file", ""))
     };
     site.service.host().blocking(read).await.map_err(|error| site.refusal(error))
 }

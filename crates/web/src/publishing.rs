@@ -8,6 +8,7 @@ use qrcode::{Color, EcLevel, QrCode};
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use shelf_browse::Link;
+use shelf_client::{Cost, status::Notice};
 use shelf_format::{
     folder::Entry,
     printable::{printable, printable_path},
@@ -30,7 +31,6 @@ use super::{
 const PATHS_AT_ONCE: usize = 200;
 /// A million rows would take 300 MB here, and more in the browser.
 const PLAIN_FILES_MAX: usize = 50_000;
-const NO_BASE: &str = "cannot use the earlier edition";
 
 pub struct Reviewed {
     id: String,
@@ -69,7 +69,8 @@ pub struct Review {
     /// What `publish --json` prints.
     summary: Box<RawValue>,
     /// The warning of tokens that stand out, which the user must agree to by itself.
-    caution: Option<String>,
+    caution: Option<Notice>,
+    cost: Option<Notice>,
 }
 
 #[derive(Deserialize)]
@@ -106,9 +107,10 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
         let entries = surveyed.folder().map(|survey| survey.manifest.entries());
         let counts = entries.map(|all| (all.iter().filter_map(Entry::size).count(), all.len()));
         let idle = surveyed.folder().into_iter().flat_map(|it| it.idle_excludes(surveyed.path()));
-        let (idle_excludes, caution) =
-            (idle.map(printable).collect(), cost.and_then(|it| it.caution));
-        Ok(Review { id: random_id(), counts, idle_excludes, base, summary, caution })
+        let idle_excludes = idle.map(printable).collect();
+        let caution = cost.as_ref().and_then(Cost::caution_notice);
+        let cost = cost.as_ref().map(Cost::notice);
+        Ok(Review { id: random_id(), counts, idle_excludes, base, summary, caution, cost })
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
@@ -125,25 +127,30 @@ async fn survey(
     steps: Steps,
 ) -> Result<(Arc<Source>, Option<String>)> {
     let (status, home) = (service.status(), service.home().clone());
-    ensure!(status.has_pass, "publishing needs a pass. Ask a steward for one");
+    ensure!(
+        status.has_pass,
+        Notice::new("error-ask-for-a-pass", "publishing needs a pass. Ask a steward for one")
+    );
     let excludes = Excludes::new(&selection.excludes)?;
     let may_hold_keys = Excludes::new(&selection.allow_keys_in)?;
     let (mut base, mut base_name) = (None, None);
     if let Some(text) = &selection.base {
-        let key = Link::find(text).context(NO_BASE)?.key;
-        let browser = service.browse(&key).await.context(NO_BASE)?;
+        let no_base = || Notice::new("error-bad-base", "cannot use the earlier edition");
+        let key = Link::find(text).with_context(no_base)?.key;
+        let browser = service.browse(&key).await.with_context(no_base)?;
         base_name = Some(printable(&browser.publication().about().name));
         base = Some((
             key,
-            browser.publication().base().await.context(NO_BASE)?,
-            browser.index_numbers().await.context(NO_BASE)?,
+            browser.publication().base().await.with_context(no_base)?,
+            browser.index_numbers().await.with_context(no_base)?,
         ));
     }
     let survey = move || -> Result<_> {
         let choice =
             Choice { hidden: selection.hidden, excludes, may_hold_keys, ..Choice::default() };
         let mut source = Source::survey_with(&selection.place.clone().into_path(), choice, &steps)?;
-        source.size().context("that is neither a file nor a folder. Choose another")?;
+        let neither = "that is neither a file nor a folder. Choose another";
+        source.size().context(Notice::new("error-neither-file-nor-folder", neither))?;
         if let Some((key, pieces, numbers)) = base {
             source.set_base(&key, pieces, numbers)?;
         }

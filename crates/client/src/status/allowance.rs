@@ -7,6 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use super::Notice;
 use crate::wallet::{Amount, Balance, DrawState, Wallet};
 
 /// A pass's allowance in this period. Sizes count compressed files, each rounded up to 512 KiB.
@@ -44,26 +45,41 @@ impl Allowance {
     pub fn warnings(&self) -> Vec<String> {
         self.balance.warnings()
     }
+
+    /// What is left, and until when.
+    pub fn notice(&self) -> Notice {
+        let Balance { allowance, copied, in_doubt, .. } = self.balance;
+        let unspent = self.balance.ready();
+        if allowance == 0 && unspent == 0 {
+            return Notice::new("pass-nothing-drawn", "nothing has been drawn for this period");
+        }
+        let renewal = SystemTime::UNIX_EPOCH + Duration::from_secs(self.renews_at);
+        let mut date = humantime::format_rfc3339_seconds(renewal).to_string();
+        date.truncate("2000-01-01".len());
+        let (left, total) = (Amount(self.balance.left()), Amount(allowance));
+        let (code, bound) = match copied > 0 && unspent > 0 {
+            true => ("pass-left-at-most", "at most "),
+            false => ("pass-left", ""),
+        };
+        let text = format!("{bound}{left} of {total} is left until {date}");
+        let mut notice =
+            Notice::new(code, text).with("left", left).with("total", total).with("date", date);
+        if left.0 > unspent {
+            let coming = Amount(left.0 - unspent);
+            let text = format!("{notice}, and {coming} of that is still being drawn");
+            notice = Notice::new("pass-coming", text).with("left", notice).with("amount", coming);
+        }
+        if in_doubt > 0 {
+            let held = Amount(in_doubt);
+            let text = format!("{notice}. Another {held} is held for unfinished publishing");
+            notice = Notice::new("pass-held", text).with("left", notice).with("amount", held);
+        }
+        notice
+    }
 }
 
 impl fmt::Display for Allowance {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Balance { allowance, copied, .. } = self.balance;
-        let unspent = self.balance.ready();
-        if allowance == 0 && unspent == 0 {
-            return f.write_str("nothing has been drawn for this period");
-        }
-        let renewal = SystemTime::UNIX_EPOCH + Duration::from_secs(self.renews_at);
-        let renewal = humantime::format_rfc3339_seconds(renewal).to_string();
-        let (left, total) = (Amount(self.balance.left()), Amount(allowance));
-        let bound = if copied > 0 && unspent > 0 { "at most " } else { "" };
-        write!(f, "{bound}{left} of {total} is left until {}", &renewal[.."2000-01-01".len()])?;
-        if left.0 > unspent {
-            write!(f, ", and {} of that is still being drawn", Amount(left.0 - unspent))?;
-        }
-        match self.balance.in_doubt {
-            0 => Ok(()),
-            held => write!(f, ". Another {} is held for unfinished publishing", Amount(held)),
-        }
+        self.notice().fmt(f)
     }
 }

@@ -212,7 +212,7 @@ impl Status {
         let stale_pass = "the network does not accept this pass. Ask a steward for the current one";
         let has_stale_pass = self.has_pass && !self.can_publish && self.allowance.is_none();
         let has_few_bridges = self.bridged_guards.is_some_and(|it| it <= WARM_LINKS);
-        let obstacles = self.obstacles.iter().filter(|_| self.ready).map(Obstacle::to_string);
+        let obstacles = self.obstacles.iter().filter(|_| self.ready).map(Notice::from);
         let has_trouble =
             self.has_slow_line() || self.outage.is_some() && self.state != State::Connecting;
         [
@@ -230,7 +230,8 @@ impl Status {
         .into_iter()
         .filter(|(applies, _)| *applies)
         .map(|(_, warning)| warning)
-        .chain(obstacles.chain(self.allowance_warnings()).map(Notice::uncoded))
+        .chain(obstacles)
+        .chain(self.allowance_warnings())
         .collect()
     }
 
@@ -240,12 +241,12 @@ impl Status {
     }
 
     /// The allowance's warnings. On a line that is too slow, the stewards are not to blame.
-    pub fn allowance_warnings(&self) -> Vec<String> {
+    pub fn allowance_warnings(&self) -> Vec<Notice> {
         let Some(Allowance { mut balance, .. }) = self.allowance else { return Vec::new() };
         if self.has_slow_line() && balance.supply == DrawState::Unreachable {
             balance.supply = DrawState::Drawing;
         }
-        balance.warnings()
+        balance.notices()
     }
 
     /// An operation's error as one message for the user.
@@ -283,9 +284,7 @@ impl Status {
             return trouble;
         }
         // Lanternshelf does not mind a wrong clock, but Tor does.
-        let clock = Notice::new("warning-clock", CLOCK_WRONG);
-        let both = Notice::new("warning-both", format!("{trouble}\n{clock}"));
-        both.with("first", trouble).with("second", clock)
+        trouble.above(Notice::new("warning-clock", CLOCK_WRONG))
     }
 
     fn connection_trouble(&self) -> Notice {
@@ -343,8 +342,9 @@ impl Status {
                  one cannot talk to. Try later if they are being upgraded, or get their version",
             ),
             _ if !obstacles.is_empty() => {
+                let each = self.obstacles.iter().map(Notice::from).reduce(Notice::above);
                 Notice::new("warning-obstructed", format!("offline: {obstacles}"))
-                    .with("obstacles", obstacles)
+                    .with("obstacles", each.unwrap_or_default())
             }
             _ if self.bridged_guards.is_some() => Notice::new(
                 "warning-no-bridge-answers",

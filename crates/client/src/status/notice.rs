@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
+use shelf_net::obstacle::Obstacle;
 
 /// The commands print `text`. The page shows the message `code` of its catalogue, with `args`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -34,6 +35,19 @@ impl Notice {
     pub fn with(mut self, name: &'static str, value: impl Into<Argument>) -> Self {
         self.args.insert(name, value.into());
         self
+    }
+
+    /// With `second` on the next line.
+    pub fn above(self, second: Self) -> Self {
+        let both = Self::new("warning-both", format!("{self}\n{second}"));
+        both.with("first", self).with("second", second)
+    }
+}
+
+impl From<&Obstacle> for Notice {
+    fn from(Obstacle { text, code, args, .. }: &Obstacle) -> Self {
+        let args = args.iter().map(|(name, value)| (*name, value.clone().into())).collect();
+        Self { code: *code, args, text: text.clone() }
     }
 }
 

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use shelf_format::PassKey;
 use shelf_net::token::TOKEN_BYTES;
 
+use crate::status::{Argument, Notice};
+
 /// What a pass can still publish. Amounts are in tokens, each worth [`TOKEN_BYTES`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
@@ -74,24 +76,39 @@ impl Balance {
 
     /// What the reporter should know, each with a next step.
     pub fn warnings(&self) -> Vec<String> {
+        self.notices().into_iter().map(|it| it.text).collect()
+    }
+
+    /// The [warnings](Self::warnings), with their codes.
+    pub fn notices(&self) -> Vec<Notice> {
         let clock = (self.clock_ahead_seconds > 0).then(|| {
-            let ahead = match self.clock_ahead_seconds.saturating_add(1800) / 3600 {
-                hours @ ..48 => format!("{hours} hours"),
-                hours => format!("{} days", (hours + 12) / 24),
+            let (code, count, unit) = match self.clock_ahead_seconds.saturating_add(1800) / 3600 {
+                hours @ ..48 => ("pass-clock-hours-ahead", hours, "hours"),
+                hours => ("pass-clock-days-ahead", (hours + 12) / 24, "days"),
             };
-            format!(
-                "this computer's clock is {ahead} ahead of the stewards'. Set its date and time"
-            )
+            let text = format!(
+                "this computer's clock is {count} {unit} ahead of the stewards'. Set its date and \
+                 time"
+            );
+            Notice::new(code, text).with("count", usize::try_from(count).unwrap_or(usize::MAX))
         });
-        let marked = (self.standing_out > 0 && self.supply != DrawState::Drawing)
-            .then(|| format!("{} of the allowance {STANDS_OUT}", Amount(self.standing_out)));
+        let marked = (self.standing_out > 0 && self.supply != DrawState::Drawing).then(|| {
+            let amount = Amount(self.standing_out);
+            let text = format!("{amount} of the allowance {STANDS_OUT}");
+            Notice::new("pass-some-stands-out", text).with("amount", amount)
+        });
         [self.obstacle(), clock, self.loss(), marked].into_iter().flatten().collect()
     }
 
     /// What to ask the reporter about before `cost` tokens are spent, if anything.
     pub fn caution(&self, cost: u32) -> Option<String> {
-        let marked = self.marked(cost);
-        (marked > 0).then(|| format!("{} of what this would spend {STANDS_OUT}", Amount(marked)))
+        self.caution_notice(cost).map(|it| it.text)
+    }
+
+    pub(crate) fn caution_notice(&self, cost: u32) -> Option<Notice> {
+        let amount = Amount(self.marked(cost));
+        let text = format!("{amount} of what this would spend {STANDS_OUT}");
+        (amount.0 > 0).then(|| Notice::new("pass-spending-stands-out", text).with("amount", amount))
     }
 
     /// How many of the next `cost` tokens would stand out.
@@ -100,84 +117,101 @@ impl Balance {
     }
 
     /// Why `needed` tokens cannot be spent.
-    pub(super) fn explain_shortfall(&self, needed: u32, pass: &PassKey) -> String {
+    pub(super) fn explain_shortfall(&self, needed: u32, pass: &PassKey) -> Notice {
         let (left, cost) = (Amount(self.left()), Amount(needed));
         let is_past_all = self.allowance > 0 && needed > self.ready() + self.coming;
         let cause = match (self.supply, self.obstacle()) {
             _ if needed <= self.ready() => {
-                return "other publishes that are running need the rest of the allowance".into();
+                let text = "other publishes that are running need the rest of the allowance";
+                return Notice::new("pass-needed-by-others", text);
             }
             (DrawState::NotGranted | DrawState::Unsaved, Some(obstacle)) => obstacle,
             (_, Some(obstacle)) if !is_past_all => obstacle,
             (DrawState::Drawing, _) if !is_past_all => {
-                return STILL_DRAWING.into();
+                return Notice::new("pass-still-drawing", STILL_DRAWING);
             }
             _ => self.loss().unwrap_or_else(|| {
-                format!(
+                let id = pass.reporter_id();
+                let text = format!(
                     "wait until it renews, or ask a steward to raise it and then refresh it. The \
-                     pass's id is {}",
-                    pass.reporter_id()
-                )
+                     pass's id is {id}"
+                );
+                Notice::new("pass-wait-or-ask", text).with("id", id)
             }),
         };
-        let (first, rest) = cause.split_at(1);
-        let first = first.to_uppercase();
-        let held = match self.in_doubt {
-            0 => String::new(),
-            held => format!("Another {} went to publishing that did not end. ", Amount(held)),
+        let (first, rest) = cause.text.split_at(1);
+        let step = first.to_uppercase() + rest;
+        let lack = format!("the pass has {left} of its allowance left, and this needs {cost}");
+        let notice = match Amount(self.in_doubt) {
+            Amount(0) => Notice::new("pass-too-little", format!("{lack}. {step}")),
+            held => Notice::new(
+                "pass-too-little-unheld",
+                format!("{lack}. Another {held} went to publishing that did not end. {step}"),
+            )
+            .with("held", held),
         };
-        format!(
-            "the pass has {left} of its allowance left, and this needs {cost}. {held}{first}{rest}"
-        )
+        notice.with("left", left).with("cost", cost).with("reason", cause)
     }
 
     /// What keeps the wallet from drawing.
-    fn obstacle(&self) -> Option<String> {
+    fn obstacle(&self) -> Option<Notice> {
+        let coming = Amount(self.coming);
         let rest = match self.coming {
             0 => "the pass's allowance".to_owned(),
-            coming => format!("another {} of the pass's allowance", Amount(coming)),
+            _ => format!("another {coming} of the pass's allowance"),
         };
+        let unreachable = format!(
+            "{TOO_FEW_STEWARDS} to draw {rest}. Leave the client running: it tries again within \
+             ten minutes"
+        );
         Some(match self.supply {
             DrawState::Drawing | DrawState::Drawn => return None,
-            DrawState::NotGranted if self.coming > 0 => format!(
-                "too few of the present stewards have accepted this pass to sign {rest}. Ask a steward"
+            DrawState::NotGranted if self.coming > 0 => Notice::new(
+                "pass-rest-not-granted",
+                format!(
+                    "too few of the present stewards have accepted this pass to sign {rest}. Ask \
+                     a steward"
+                ),
+            )
+            .with("amount", coming),
+            DrawState::NotGranted => Notice::new(
+                "pass-not-granted",
+                "the stewards grant this pass no allowance: it is stopped, or too few have \
+                 accepted it. Ask a steward",
             ),
-            DrawState::NotGranted => {
-                "the stewards grant this pass no allowance: it is stopped, or \
-                too few have accepted it. Ask a steward"
-                    .into()
+            DrawState::Unreachable if self.coming > 0 => {
+                Notice::new("pass-rest-unanswered", unreachable).with("amount", coming)
             }
-            DrawState::Unreachable => format!(
-                "{TOO_FEW_STEWARDS} to draw {rest}. Leave the client running: it tries again within \
-                 ten minutes"
+            DrawState::Unreachable => Notice::new("pass-unanswered", unreachable),
+            DrawState::WrongDate => Notice::new(
+                "pass-wrong-date",
+                "this computer's date is far ahead of the stewards' lists, so the allowance cannot \
+                 be drawn. Set the date; if it is right, too few stewards answer",
             ),
-            DrawState::WrongDate => {
-                "this computer's date is far ahead of the stewards' lists, so the \
-                allowance cannot be drawn. Set the date; if it is right, too few stewards answer"
-                    .into()
-            }
-            DrawState::Unsaved => "the allowance cannot be saved in the client's home, so none is \
-                drawn or spent. Free some room on its disk, and check that it can be written to"
-                .into(),
+            DrawState::Unsaved => Notice::new(
+                "pass-unsaved",
+                "the allowance cannot be saved in the client's home, so none is drawn or spent. \
+                 Free some room on its disk, and check that it can be written to",
+            ),
         })
     }
 
     /// What others have taken of the allowance.
-    fn loss(&self) -> Option<String> {
+    fn loss(&self) -> Option<Notice> {
+        let (copied, elsewhere) = (Amount(self.copied), Amount(self.elsewhere));
         if self.copied > 0 {
-            return Some(format!(
-                "a copy of this home has spent at least {} of its allowance, as happens when a home \
-                 is restored from a backup. If this one was not, tell a steward",
-                Amount(self.copied)
-            ));
+            let text = format!(
+                "a copy of this home has spent at least {copied} of its allowance, as happens when \
+                 a home is restored from a backup. If this one was not, tell a steward"
+            );
+            return Some(Notice::new("pass-spent-by-a-copy", text).with("amount", copied));
         }
-        (self.elsewhere > 0).then(|| {
-            format!(
-                "another home with the same pass drew {} of its allowance. If that was not you, \
-                 tell a steward; if it was, ask for a pass for each",
-                Amount(self.elsewhere)
-            )
-        })
+        let text = format!(
+            "another home with the same pass drew {elsewhere} of its allowance. If that was not \
+             you, tell a steward; if it was, ask for a pass for each"
+        );
+        (self.elsewhere > 0)
+            .then(|| Notice::new("pass-drawn-elsewhere", text).with("amount", elsewhere))
     }
 }
 
@@ -191,6 +225,12 @@ pub(super) const STANDS_OUT: &str = "would stand out: a steward has not signed i
 impl Amount {
     pub fn bytes(self) -> u64 {
         u64::from(self.0) * TOKEN_BYTES
+    }
+}
+
+impl From<Amount> for Argument {
+    fn from(amount: Amount) -> Self {
+        Self::Text(amount.to_string())
     }
 }
 

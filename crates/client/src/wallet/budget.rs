@@ -7,6 +7,7 @@ use shelf_format::PassKey;
 use shelf_net::{awake::timeout, time::Instant};
 
 use super::{Balance, DrawState, Purpose, Wallet, balance::STANDS_OUT, drawing::RETRY_MAX};
+use crate::status::Notice;
 
 /// A draw that is under way changes the balance sooner than this, even on the slowest lane.
 const DRAW_PATIENCE: Duration = Duration::from_secs(300);
@@ -54,6 +55,20 @@ pub enum WalletError {
     Unchecked,
     #[error("cannot save the pass's tokens in the client's home, so free some room there: {0}")]
     Disk(io::Error),
+}
+
+impl WalletError {
+    /// The same words, with their code.
+    pub fn notice(&self) -> Notice {
+        let coded = |code| Notice::new(code, self.to_string());
+        match self {
+            Self::TooLittle { needed, balance, pass } => balance.explain_shortfall(*needed, pass),
+            Self::Refused => coded("pass-tokens-refused"),
+            Self::StandsOut => coded("pass-stands-out"),
+            Self::Unchecked => coded("pass-tokens-unchecked"),
+            Self::Disk(cause) => coded("pass-tokens-unsaved").with("reason", cause.to_string()),
+        }
+    }
 }
 
 impl From<io::Error> for WalletError {

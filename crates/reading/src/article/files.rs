@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use shelf_article::Format;
 use shelf_browse::{Row, Surroundings, front_among};
+use shelf_client::status::Notice;
 use shelf_format::folder::{self, Manifest};
 
 use crate::{
@@ -173,5 +174,7 @@ fn in_draft(draft: &dyn Draft, path: &[u8]) -> anyhow::Result<(Option<usize>, u6
             found.and_then(|(number, row)| Some((Some(number), row.size?)))
         }
     };
-    found.ok_or_else(|| anyhow::anyhow!("the folder has no such file"))
+    found.ok_or_else(|| {
+        anyhow::anyhow!(Notice::new("error-no-such-file", "the folder has no such file"))
+    })
 }

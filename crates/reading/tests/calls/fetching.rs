@@ -50,7 +50,8 @@ fn a_download_from_a_zip_outlasts_an_outage_and_lists_changed_names() {
         let download = rig.room.download(&serde_json::from_value(choice).unwrap()).await.unwrap();
         let receiver =
             Unlucky { rig: &rig, bytes: RefCell::default(), has_waited: Cell::default() };
-        assert_eq!(download.send(&rig.room, &receiver).await.unwrap(), ["memo:1 as memo_1 (2)"]);
+        let renamed = download.send(&rig.room, &receiver).await.unwrap();
+        assert_eq!(Vec::from_iter(renamed.iter().map(|it| &it.text)), ["memo:1 as memo_1 (2)"]);
         assert!(receiver.has_waited.get());
         let mut saved = zip::ZipArchive::new(Cursor::new(receiver.bytes.take())).unwrap();
         for (name, expected) in ["memo_1 (2)", "memo_1"].into_iter().zip(files) {

@@ -112,7 +112,9 @@ impl Reach {
                 return outcome;
             }
         }
-        Err(Obstacle::passing(
+        Err(Obstacle::coded(
+            "warning-no-ipv4",
+            &[],
             "this computer has no route to IPv4 addresses, directly or through NAT64",
         ))
     }

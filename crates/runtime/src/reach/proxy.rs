@@ -147,7 +147,7 @@ impl Proxy {
 
     fn lasting(&self, what: &str) -> io::Error {
         let text = format!("the proxy at {} {what}", self.address);
-        io::Error::other(Obstacle { text, is_lasting: true })
+        io::Error::other(Obstacle { text, is_lasting: true, ..Obstacle::default() })
     }
 }
 

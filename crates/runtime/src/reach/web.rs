@@ -23,13 +23,17 @@ impl Reach {
         traffic: Traffic,
     ) -> io::Result<Box<dyn Stream>> {
         let url: Uri = url.parse().map_err(|_| Obstacle::passing("a bridge has no web address"))?;
-        let what = match self.open(&url, to, own, traffic).await {
-            Ok(Ok(stream)) => return Ok(stream),
-            Ok(Err(_)) => "answers, but does not lead to its guard".to_owned(),
-            Err(error) if Obstacle::of(&error).is_some() => return Err(error),
-            Err(error) => format!("cannot be reached: {error}"),
-        };
-        Err(Obstacle::passing(format!("the bridge at {} {what}", url.host().unwrap_or_default())))
+        let site = url.host().unwrap_or_default();
+        match self.open(&url, to, own, traffic).await {
+            Ok(Ok(stream)) => Ok(stream),
+            Ok(Err(_)) => Err(Obstacle::bridge_misleads(site)),
+            Err(error) if Obstacle::of(&error).is_some() => Err(error),
+            Err(error) => Err(Obstacle::coded(
+                "warning-bridge-fails",
+                &[("site", site), ("reason", &error.to_string())],
+                &format!("the bridge at {site} cannot be reached: {error}"),
+            )),
+        }
     }
 
     /// The outer result is the site's, and the inner one the guard's.

@@ -226,6 +226,7 @@ verified-and-saved = تم التحقق منه وحفظه.
 published-every-block = تم النشر. كل كتلة موجودة على ثلاثة خوادم.
 save-has-stalled = في انتظار الشبكة
 time-left = المتبقي: نحو { $time }
+post-became-dearer = أرسل جهاز آخر للتو منشورًا بنسخ أكثر. التكلفة: { $amount } فوق ما ذُكر.
 
 ## pdf-find.js
 
@@ -307,6 +308,7 @@ unread-damaged = تالف
 unread-encrypted = مشفّر
 how-to-remove-covered-text = إن كان يجب أن يبقى سريًا فاحذفه بأداة تطبّق الحجب فعليًا، أو انشر صورًا للصفحات بدلًا منه. ثم افحص الملف الجديد.
 clean-copy-can-identify = ما زالت الصورة نفسها قادرة على كشف الكاميرا، من ضجيج مستشعرها وطريقة ترميزها. وما تُظهره وصوتها قد يكشفان مكانًا أو شخصًا.
+video-will-stall = سيتقطّع الفيديو، لأن زيارة القارئ تنقل { $megabits } ميغابت في الثانية. اصنع نسخة أصغر ثم نظّفها: { $command }
 
 ## site/vault.js
 
@@ -863,6 +865,87 @@ article = مقالة
 
 the-browser-has-too-little = ذاكرة المتصفح لا تكفي. أغلق التبويبات الأخرى وأعد المحاولة.
 
+## marks.js
+
+mark-picture = صورة
+mark-background-picture = صورة خلفية
+mark-picture-or-object = صورة أو كائن
+mark-video = فيديو
+mark-sound = صوت
+mark-recording = تسجيل
+mark-object = كائن
+mark-shape = شكل
+mark-shapes-on-some-slides = أشكال في بعض الشرائح
+mark-drawing = رسم
+mark-diagram = مخطط
+mark-control = عنصر تحكم
+mark-unknown-symbol = رمز مجهول
+mark-unknown-number = رقم مجهول
+mark-hidden-row = صف مخفي
+mark-hidden-column = عمود مخفي
+mark-hidden-by-its-format = مخفي بتنسيقه
+mark-deleted = محذوف
+mark-inserted = مُدرج
+mark-hidden = مخفي
+mark-struck-out = مشطوب
+mark-hidden-by-its-colour = مخفي بلونه
+mark-in-white = بالأبيض
+mark-not-filled-in = لم يُملأ
+mark-lines-joined-by-a-guess = أسطر وُصلت بالتخمين
+mark-footnote = حاشية
+mark-endnote = تعليق ختامي
+mark-note = ملاحظة
+mark-marked-note = ملاحظة بعلامة
+mark-speakers-note = ملاحظة المتحدث
+mark-comment = تعليق
+mark-text-box = مربع نص
+mark-header = رأس الصفحة
+mark-footer = تذييل الصفحة
+mark-header-or-footer = رأس أو تذييل
+mark-reading = نطق
+mark-copy = نسخة
+mark-inner-file = ملف مضمَّن
+mark-slide = شريحة
+mark-chart-not-shown = رسم بياني، غير معروض
+mark-object-not-shown = كائن، غير معروض
+mark-numbers-not-shown = بعض أرقام القوائم، غير معروضة
+mark-another-version = نسخة أخرى من هذه الرسالة
+mark-outside-the-parts = خارج أجزاء الرسالة
+header-from = من
+header-sender = المرسِل
+header-reply-to = الرد إلى
+header-to = إلى
+header-cc = نسخة
+header-bcc = نسخة مخفية
+header-date = التاريخ
+header-subject = الموضوع
+header-keywords = كلمات مفتاحية
+header-comments = تعليقات
+header-starts = البداية
+header-resent = { $header } (إعادة إرسال)
+label-text-box = مربع نص
+label-header-or-footer = رأس أو تذييل
+label-attached = مرفق، في الملف المحفوظ فقط
+label-comment-on = تعليق على { $cell }
+label-at = عند { $cell }
+
+## review-words.js
+
+doing-listing = إعداد القائمة
+doing-reading = القراءة
+doing-comparing = المقارنة
+doing-looking-for-secrets = البحث عن أسرار
+doing-looking-for-old-keys = البحث عن مفاتيح قديمة
+doing-indexing = الفهرسة
+doing-sorting-the-index = ترتيب الفهرس
+doing-pricing = حساب التكلفة
+doing-checking = الفحص
+skipped-excluded = مستبعد
+skipped-hidden = مخفي
+skipped-symbolic-link = رابط رمزي
+skipped-device = أنبوب أو مقبس أو جهاز
+skipped-home = المجلد الرئيسي لبرنامج، مع أسراره
+
 ## reading/src/refusal.rs
 
 error-key-does-not-open = المفتاح تالف: لا يفتح البيانات التي يشير إليها. اطلب المفتاح مجددًا.
@@ -935,6 +1018,29 @@ error-no-such-path = ليس في المادة ملف أو مجلد باسم «{ 
 error-too-large-to-read = يجب قراءة «{ $name }» كاملًا، وحجمه أكثر من 128 ميبيبايت. احفظه وافتحه في برنامج آخر.
 error-zip-encrypted = يحتاج «{ $name }» إلى كلمة مرور. احفظ ملف zip كاملًا وافتحه في برنامج آخر.
 error-zip-mismatch = الملف «{ $name }» تالف: لا يطابق قيمة التحقق أو الحجم في ملف zip.
+error-folder-newer = أُنشئ المجلد بإصدار أحدث من Lanternshelf.
+error-folder-malformed = قائمة ملفات المجلد تالفة.
+error-folder-false-count = الأعداد أو الأحجام في قائمة ملفات المجلد لا تتطابق.
+error-folder-bad-name = في المجلد اسم فارغ أو يزيد على 255 بايت أو قد يقود إلى خارج المجلد.
+error-folder-collision = في المجلد اسمان متعارضان أو غير مرتبين.
+error-folder-long-path = في المجلد مسار يزيد على 2048 بايت.
+error-folder-too-large = في المجلد أكثر من 10 ملايين عنصر أو أكثر من 512 ميبيبايت من الأسماء.
+error-bad-folder = يتعذّر حفظ هذا المجلد أو عرضه؛ أخبر من نشره: { $reason }
+error-output = يتعذّر حفظ الملف: { $reason }.
+error-zip-false-count = رُفض ملف zip: يذكر أن عدد عناصره { $said }، وهو في الواقع { $found }.
+error-zip-bad-name = رُفض ملف zip: الاسم «{ $name }» فارغ أو طويل جدًا أو يقود إلى خارجه.
+error-zip-duplicate = رُفض ملف zip: فيه عنصران باسم «{ $name }».
+error-zip-bomb = رُفض لأنه قنبلة zip: ستصير { $packed } بايت بعد الفك { $size }.
+error-zip-method = «{ $name }» مضغوط بالطريقة { $method }، ولا يمكن فكها هنا. احفظ ملف zip كاملًا وافتحه في برنامج آخر.
+error-inexact-attachment = يتعذّر استخراج هذا المرفق بدقة: { $reason } احفظ الرسالة كاملة بدلًا من ذلك.
+error-inexact-message = يتعذّر استخراج هذا بدقة: { $reason } احفظ صندوق البريد كاملًا بدلًا من ذلك.
+error-mail-cut = الرسالة مبتورة في أثنائه.
+error-mail-encoding = ترميزه تالف.
+error-mail-unknown-encoding = ترميزه من نوع مجهول.
+error-mail-headers = ترويساته تالفة.
+error-mail-piece = ليس في الرسالة إلا جزء منه أو إشارة إلى مكانه.
+error-mailbox-bounds = لا يُعرف يقينًا أين تبدأ الرسالة وأين تنتهي.
+error-mailbox-quoting = لا يُعرف يقينًا هل أضاف الصندوق «>» قبل «From».
 
 ## reading/src
 
@@ -948,6 +1054,8 @@ error-no-article-file = هذه ليست صورة أو ورقة أنماط تصل
 error-none-followed = لم تُتابَع أي قناة. العنوان { $place } من { $count }: { $reason }
 error-shorter-than-listed = المادة أقصر مما تذكره قائمة ملفاتها.
 error-summary-outdated = هذا الملخص قديم. اختر الملف مجددًا.
+warning-renamed = { $name } باسم { $saved }
+warning-more-renamed = وغيرها: { $count }
 
 ## web/src
 
@@ -1001,7 +1109,7 @@ warning-no-path = لا اتصال: اتصالك يعمل وخادم الحراس
 warning-tab-unanswered = لا اتصال: لا يستجيب أي من خوادم الشبكة. إن كانت المواقع الأخرى تعمل فقد يكون Lanternshelf محجوبًا هنا: استخدم الجسور. وإلا فحاول لاحقًا، أو احصل على نسخة أحدث من هذه الصفحة.
 warning-guards-gone = لا اتصال: خوادم الحراسة في ملف الشبكة لديك زالت أو تغيّرت، أو شيء ما يصدّ الاتصال بها. حاول لاحقًا أو احصل على ملف شبكة أحدث. الجسور أو الوكيل أو مجلد رئيسي جديد تعطي البرنامج أيضًا خوادم حراسة أخرى.
 warning-other-version = لا اتصال: تعمل خوادم الشبكة بإصدار آخر من Lanternshelf لا يتفاهم معه هذا الإصدار. حاول لاحقًا إن كانت قيد الترقية، أو احصل على إصدارها.
-warning-obstructed = لا اتصال: { $obstacles }.
+warning-obstructed = لا اتصال: { $obstacles }
 warning-no-bridge-answers = لا اتصال: لا يستجيب أي جسر. إن كان اتصالك يعمل فقد تكون محجوبة هنا، فاحصل على غيرها.
 warning-proxy-unanswered = لا اتصال: لا يستجيب أي خادم حراسة عبر الوكيل. تحقق من أن الوكيل يعمل؛ وإن كان يعمل فاحصل على ملف شبكة أحدث.
 warning-no-guard-answers = لا اتصال: لا يستجيب أي خادم حراسة. إن كان اتصالك يعمل فقد تكون الشبكة محجوبة هنا (استخدم الجسور أو وكيلًا مثل Tor) أو قد يكون ملف الشبكة لديك قديمًا جدًا. وإن تعطلت كل خوادم حراسة هذا البرنامج فالجسور أو الوكيل أو مجلد رئيسي جديد تعطيه غيرها.
@@ -1011,3 +1119,158 @@ warning-lane-offer = المسار { $lane } الذي يحتاج إلى { $needs 
 warning-two-slower-lanes = أوقف البرنامج وشغّله في { $first }، أو في { $second }، أو استخدم اتصالًا أسرع.
 warning-slower-lane = أوقف البرنامج وشغّله في { $offer }، أو استخدم اتصالًا أسرع.
 warning-no-slower-lane = لا مسار يحتاج إلى أقل من ذلك، فاستخدم اتصالًا أسرع.
+
+## net/src/obstacle.rs
+
+warning-website-unreachable = يتعذّر الوصول إلى موقع أحد خوادم الحراسة.
+warning-website-misleads = موقع أحد خوادم الحراسة يستجيب، لكنه لا يقود إلى خادمه.
+warning-no-https = ليس لأحد خوادم الحراسة أو الجسور عنوان HTTPS عام.
+warning-bridge-unreachable = يتعذّر الوصول إلى الجسر في { $site }.
+warning-bridge-fails = يتعذّر الوصول إلى الجسر في { $site }: { $reason }.
+warning-bridge-silent = الجسر في { $site } لا يستجيب.
+warning-bridge-misleads = الجسر في { $site } يستجيب، لكنه لا يقود إلى خادم حراسته.
+warning-no-ipv4 = ليس لهذا الحاسوب طريق إلى عناوين IPv4، لا مباشرة ولا عبر NAT64.
+
+## web/src/notices/saving.rs
+
+error-save-exists = { $path } موجود من قبل. انقله أو احفظ باسم آخر.
+error-save-bad-name = لا يقبل هذا القرص الاسم { $path }. احفظه باسم آخر.
+error-save-no-such-entry = ليس في المجلد هذا الملف أو المجلد الفرعي. انظر قائمة ملفاته.
+error-save-deleted = حُذف ما وصل من { $path } أو نُقل. اجلبه مجددًا.
+error-save-in-use = يجري جلب هذا إلى المكان نفسه بالفعل. انتظر ذلك أو أوقفه.
+error-save-too-large = يتعذّر حفظ { $path }: لا يقبل هذا القرص ملفًا بهذا الحجم. احفظه على قرص آخر.
+error-save-silent-disk = يتعذّر حفظ { $path }: قرصه لا يستجيب. أعد توصيله أو احفظ على قرص آخر.
+error-save-disk-full = القرص ممتلئ: يتعذّر حفظ { $path }: { $reason }. أفرغ بعض المساحة أو احفظه على قرص آخر.
+error-save-disk = يتعذّر حفظ { $path }: { $reason }. احفظه في مجلد يمكنك الكتابة فيه.
+error-folder-unsaved = يتعذّر حفظ هذا المجلد؛ أخبر من نشره: { $reason }
+error-zip-part-unsaved = يتعذّر حفظ هذا الجزء من ملف zip مجلدًا: { $reason } احفظ ملفاته واحدًا واحدًا.
+error-kept-garbled-passphrase = ضاعت بعض حروف عبارة المرور في الطريق. اكتبها، أو أدخلها بترميز UTF-8.
+error-kept-newer = احتُفظ بالقنوات بإصدار أحدث من Lanternshelf. حدّث البرنامج.
+error-kept-too-large = لا تشغل التقارير المحتفَظ بها أكثر من 1 جيبيبايت.
+error-kept-follows-file = يتعذّر استخدام ملف القنوات المحتفَظ بها: { $reason }.
+error-kept-stories-file = يتعذّر استخدام kept-stories، ملف التقارير المحتفَظ بها: { $reason }.
+error-kept-unsaved = يبقى هذا حتى يتوقف البرنامج فقط، إلا إن نجح حفظ لاحق: { $reason }.
+
+## client/src/wallet
+
+pass-nothing-drawn = لم يُسحب شيء لهذه الفترة
+pass-left = بقي { $left } من { $total } حتى { $date }
+pass-left-at-most = بقي على الأكثر { $left } من { $total } حتى { $date }
+pass-coming = { $left }، وما زال { $amount } منه قيد السحب
+pass-held = { $left }. وهناك { $amount } أخرى محجوزة لنشر لم يكتمل
+pass-cost = التكلفة: { $due } من الحصة.
+pass-cost-leaves = التكلفة: { $due } من الحصة، ويبقى { $left }.
+pass-cost-paid = { $cost } دفعت محاولة سابقة الباقي، وهو { $paid }.
+pass-cannot-pay = يتعذّر الدفع: { $reason }
+pass-take-care = احذر: { $reason }
+pass-clock-hours-ahead = ساعة هذا الحاسوب تسبق ساعة الأمناء (الفرق بالساعات: { $count }). اضبط تاريخه ووقته.
+pass-clock-days-ahead = ساعة هذا الحاسوب تسبق ساعة الأمناء (الفرق بالأيام: { $count }). اضبط تاريخه ووقته.
+pass-some-stands-out = { $amount } من الحصة ستلفت الانتباه: لم يوقّعها أحد الأمناء. قد يعرف خادم أن ما يُدفع بها له ناشر واحد. يسأل البرنامج مجددًا خلال عشر دقائق؛ وإن استمر هذا فأخبر أحد الأمناء.
+pass-spending-stands-out = { $amount } مما سيُنفق ستلفت الانتباه: لم يوقّعها أحد الأمناء. قد يعرف خادم أن ما يُدفع بها له ناشر واحد. يسأل البرنامج مجددًا خلال عشر دقائق؛ وإن استمر هذا فأخبر أحد الأمناء.
+pass-stands-out = الحصة التي يحتاجها هذا ستلفت الانتباه: لم يوقّعها أحد الأمناء. قد يعرف خادم أن ما يُدفع بها له ناشر واحد. يسأل البرنامج مجددًا خلال عشر دقائق؛ وإن استمر هذا فأخبر أحد الأمناء. أعد المحاولة حينها. ولإنفاقها رغم ذلك ابدأ من جديد ووافق على التحذير، أو أضف ‎--stand-out.
+pass-needed-by-others = عمليات نشر أخرى جارية تحتاج إلى بقية الحصة.
+pass-still-drawing = ما زالت حصة التصريح قيد السحب، أو تحتاجها عمليات نشر أخرى. اترك البرنامج يعمل وحاول لاحقًا.
+pass-wait-or-ask = انتظر حتى تتجدد، أو اطلب من أحد الأمناء زيادتها ثم حدّثها. معرّف التصريح هو { $id }.
+pass-too-little = بقي من حصة التصريح { $left }، وهذا يحتاج إلى { $cost }. { $reason }
+pass-too-little-unheld = بقي من حصة التصريح { $left }، وهذا يحتاج إلى { $cost }. وذهبت { $held } أخرى إلى نشر لم يكتمل. { $reason }
+pass-rest-not-granted = لم يقبل هذا التصريحَ عددٌ كافٍ من الأمناء الحاليين لتوقيع { $amount } أخرى من حصته. اسأل أحد الأمناء.
+pass-not-granted = لا يمنح الأمناء هذا التصريح حصة: فهو موقوف أو لم يقبله عدد كافٍ. اسأل أحد الأمناء.
+pass-rest-unanswered = لم يستجب عدد كافٍ من الأمناء لسحب { $amount } أخرى من حصة التصريح. اترك البرنامج يعمل: سيعيد المحاولة خلال عشر دقائق.
+pass-unanswered = لم يستجب عدد كافٍ من الأمناء لسحب حصة التصريح. اترك البرنامج يعمل: سيعيد المحاولة خلال عشر دقائق.
+pass-wrong-date = تاريخ هذا الحاسوب يسبق قوائم الأمناء بكثير، فيتعذّر سحب الحصة. اضبط التاريخ؛ وإن كان صحيحًا فالأمناء المستجيبون أقل من اللازم.
+pass-unsaved = يتعذّر حفظ الحصة في المجلد الرئيسي للبرنامج، فلا يُسحب منها شيء ولا يُنفق. أفرغ مساحة على قرصه وتحقق من إمكان الكتابة فيه.
+pass-spent-by-a-copy = أنفقت نسخة من هذا المجلد الرئيسي { $amount } على الأقل من حصته، كما يحدث بعد الاستعادة من نسخة احتياطية. إن لم يُستعد فأخبر أحد الأمناء.
+pass-drawn-elsewhere = سحب مجلد رئيسي آخر بالتصريح نفسه { $amount } من حصته. إن لم تكن أنت فأخبر أحد الأمناء، وإن كنت أنت فاطلب تصريحًا لكل منهما.
+pass-tokens-refused = تواصل الخوادم رفض رموز التصريح، فقد يكون تاريخ هذا الحاسوب أو قائمة أمنائه قديمة. تحقق من التاريخ واترك البرنامج يعمل وحاول لاحقًا.
+pass-tokens-unchecked = لم يذكر أي خادم هل ما زالت رموز التصريح صالحة، فلم يُنفق المزيد. تحقق من اتصالك وحاول لاحقًا.
+pass-tokens-unsaved = يتعذّر حفظ رموز التصريح في المجلد الرئيسي للبرنامج، فأفرغ مساحة هناك: { $reason }.
+
+## web/src/notices/publishing.rs
+
+error-ask-for-a-pass = يحتاج النشر إلى تصريح. اطلبه من أحد الأمناء.
+error-bad-base = يتعذّر استخدام الطبعة السابقة: { $reason }
+error-neither-file-nor-folder = هذا ليس ملفًا ولا مجلدًا. اختر غيره.
+error-publish-no-pass = يحتاج النشر إلى تصريح. شغّل البرنامج مع ‎--pass FILE.
+error-publish-pass-refused = رفضت الشبكة التصريح: فهو ملغى أو مجهول. اطلب تصريحًا جديدًا من أحد الأمناء.
+error-publish-no-witnesses = لا يستجيب عدد كافٍ من الخوادم للتحقق من رموز التصريح. حاول لاحقًا.
+error-publish-network-full = الشبكة ممتلئة: لا تتسع خوادمها لهذا. أخبر أحد الأمناء. ما رُفع دُفع ثمنه، ولا يُحتسب إلا إن نشرت الملف نفسه مجددًا.
+error-publish-room-taken = الشبكة مشغولة: تكاد تمتلئ، وقد أخذت عمليات نشر أخرى ما بقي من مساحة. حاول بعد دقيقة: ما رُفع من الملف لا يُدفع ثمنه مرة أخرى.
+error-publish-reclaimed = ضاع جزء مما رُفع، لأن مساحة الشبكة ضيقة أو لأنها فقدت للتو خوادم كثيرة. انشره مجددًا.
+error-publish-busy = الشبكة مشغولة: لم تستقبل شيئًا منذ 60 ثانية. حاول لاحقًا.
+error-publish-unreachable = الشبكة لا تستجيب: لم يمكن الوصول إلى عدد كافٍ من خوادمها. حاول لاحقًا.
+error-publish-unseeded = لم تقدّم الشبكة بيانات مخزنة يُمزج بها الملف. اطلب من أحد الأمناء تزويدها ببيانات أولية.
+error-publish-one-courier = لا يعمل من سعاة الشبكة إلا واحد، ويلزم اثنان للنشر دون أن تُميَّز. أخبر أحد الأمناء أو حاول لاحقًا.
+error-publish-few-receipts = لم يقدّم عدد كافٍ من الخوادم إيصالات، فالملف غير محفوظ. حاول لاحقًا: ما رُفع من الملف لا يُدفع ثمنه مرة أخرى.
+error-publish-old-servers = تعمل خوادم الشبكة بإصدار أقدم لا يمكنه التحقق من حفظ الملف. اطلب من أحد الأمناء ترقيتها: ما رُفع من الملف لا يُدفع ثمنه مرة أخرى.
+error-under-way = يجري نشر هذا بالفعل. انتظر حتى ينتهي أو ألغه.
+error-publish-cost-rose = لم يُنشر شيء لأن تكلفته ارتفعت: اكتملت محاولة سابقة أو نُسيت في هذه الأثناء. انشره مجددًا لترى ملخصًا جديدًا.
+error-publish-other-content = أرسلت محاولة سابقة محتوى آخر لا يمكن البناء عليه. انشره مجددًا.
+error-publish-too-large = تتسع المادة لـ 4 تيبيبايت على الأكثر. انشر أجزاء أصغر.
+error-publish-base-lost = لم يعد جزء من الطبعة السابقة على الشبكة. انشر دون أساس.
+error-publish-long-name = الاسم أطول من 1024 بايت. غيّره.
+error-publish-unread = تتعذّر قراءة ما يُراد نشره: { $reason }.
+error-publish-no-record = يتعذّر حفظ السجل الذي يتيح استئناف النشر: { $reason }.
+error-stopped-part-way = { $reason } أُنفق عليه { $amount } على الأقل من الحصة. لا تدفع الإعادة إلا عن الباقي، ما لم يتغير ما رُفع.
+error-source-unreadable = تتعذّر قراءة { $path }: { $reason }. تحقق من المسار وأذوناته.
+error-source-changed = تغيّر { $path } بعد اختياره، فلا يوجد مفتاح. انشره مجددًا حين يصير نهائيًا.
+error-source-removed = نُقل { $path } أو حُذف بعد اختياره، فلا يوجد مفتاح. انشره من مكانه الجديد أو استغنِ عنه.
+error-source-secret = يحوي { $path } أحد أسرار Lanternshelf نفسه، وهي لا تُنشر أبدًا. استبعده.
+error-source-unsearched = تعذّر البحث في { $path } حتى نهايته عن أسرار Lanternshelf، فلا يوجد مفتاح. قد يحوي أرشيفًا تالفًا: فكّه وانشر ما فيه. أو أعد المحاولة، بملف إن كان هذا أنبوبًا.
+error-source-home = { $path } مجلد رئيسي لبرنامج، وقد تكشف أسراره هويتك. اختر مجلدًا آخر.
+error-source-holds-key = يحوي { $path } مفتاحًا. مفتاح الطبعة السابقة يفتح كل ما حذفته أو غيّرته، فاستبعده. وإن كان لتقرير آخر فانشر مع ‎--allow-keys-in ومسار هذا الملف، أو '*' للأنبوب.
+error-source-folder = يتعذّر نشر { $path }: { $reason } انشر أجزاء أصغر منه.
+error-bad-pattern = يتعذّر استخدام أحد أنماط الاستبعاد: { $reason }.
+error-long-patterns = الأنماط كثيرة جدًا أو طويلة جدًا. قلّلها وضع `*` مكان ما يختلف.
+error-pattern-inside = لا يستطيع النمط «{ $pattern }» استبعاد ما داخل { $path }، فهو يُنشر كاملًا أو لا يُنشر. احذف ذلك منه، أو استبعده كله، أو اذكر المسارات التي تقصدها فقط.
+error-pattern-unlisted = لا يستطيع النمط «{ $pattern }» استبعاد ما قد يكون داخل { $path }، فهو أرشيف (أو يحوي أرشيفًا) يتعذّر سرد محتواه. فكّه أو استبعده. ولإرساله كاملًا اكتب النمط هكذا «{ $whole }».
+error-source-no-editions = لا يكون طبعةً جديدة لغيره إلا المجلد. انشر هذا دون أساس.
+error-source-unindexed = يتعذّر بناء فهرس البحث في { $path }: { $reason }. أفرغ مساحة أو انشر دون فهرس.
+error-not-cleaned = لم يُنظَّف { $path }: { $reason }.
+error-none-cleaned = ليس في { $path } ملف يمكن تنظيفه.
+error-clean-other-format = ليس بصيغة JPEG أو PNG أو WebP أو HEIC أو MP4 أو MOV
+error-clean-damaged = تالف أو مبتور
+error-clean-too-large = جزء منه كبير جدًا
+error-clean-unlisted = مرمَّز بـ«{ $name }» الذي قد يحمل تفاصيل. حوّله ثم نظّف الناتج
+error-clean-layout = بنيته غير معتادة. حوّله ثم نظّف الناتج
+error-clean-broke-off = انقطعت قراءته
+error-clean-still-holds = ستظل نسخته تحوي: { $left }
+error-clean-changed = تغيّر أثناء قراءته
+error-clean-not-a-file = هو رابط أو ملف خاص
+
+## web/src/notices/posting.rs
+
+error-post-title = يجب أن يحوي العنوان شيئًا مرئيًا وألا يزيد على 1000 بايت.
+error-post-secret-in-title = يحوي العنوان أحد أسرار Lanternshelf نفسه، وهي لا تُرسل أبدًا. اختر غيره.
+error-post-copies = يكون للتقرير من نسخة واحدة إلى 24 نسخة.
+error-post-no-such-entry = ليس للقناة منشور { $entry } على الخوادم المستجيبة. إن كان قد تأكد فحاول لاحقًا.
+error-post-shared-number = لعدة منشورات هذا الرقم، فلم يُرسل شيء. حدّد أيها يصحّح هذا: { $choices }. تعرض المعاينة عنوان المنشور المختار.
+error-post-choice = { $entry }
+error-post-choice-correction = { $entry } (تصحيح لـ { $old })
+error-post-either = { $first }، أو { $second }
+error-post-outdated = صُحّح المنشور { $entry } من قبل، فلم يُرسل شيء. أحدث نسخة من التقرير هي المنشور { $newest }. لتغييرها أرسل تصحيحًا للمنشور { $newest }.
+error-post-tangled = هذا هو المنشور { $entry } بالفعل، لكن فروع القناة أكثر من أن يمكن تأكيد ذلك. المنشور الجديد التالي يجمعها.
+error-post-contested = هذا هو المنشور { $entry } بالفعل، لكن لمنشور آخر الرقم نفسه وقد يكون هو الذي تأكد، فلم يُرسل شيء. إن لم يظهر لهذا رقم قط فأرسله تصحيحًا للمنشور { $entry }.
+error-post-gap = تتعذّر الآن قراءة بعض منشورات القناة حتى رقم { $entry }، فلم يُرسل شيء: قد يكرر هذا أحدها أو يلغي تصحيحًا. حاول لاحقًا. إن ضاعت وكنت تعلم أن هذا جديد فأضف ‎--despite-gaps.
+error-post-fewer-copies = هذا هو المنشور { $entry } بالفعل، بنسخ أقل. لإضافة نسخ أرسله تصحيحًا لذلك المنشور.
+error-post-corrected = هذا هو المنشور { $entry } بالفعل، والمنشور { $by } يصحّحه، فلم يُرسل شيء. لإعادته أرسله تصحيحًا للمنشور { $by }.
+error-post-maybe-corrected = يظهر المنشور { $entry } مصحَّحًا بالمنشور { $by } الذي قد يكون لتقرير آخر، فلم يُرسل شيء. إن كان التقرير نفسه فصحّح المنشور { $by }، وإلا فأرسل هذا تصحيحًا للمنشور { $own }.
+error-post-closed = القناة مغلقة. أنشئ قناة جديدة.
+error-post-spoiled = أفسد القناةَ شخص آخر يملك سرها. أغلقها وأنشئ قناة جديدة.
+error-post-newer = آخر من كتب في القناة إصدار أحدث من Lanternshelf. حدّث البرنامج.
+error-post-no-quorum = لا يستجيب عدد كافٍ من خوادم الشبكة، فلم يُرسل شيء. حاول لاحقًا.
+error-post-unread = تتعذّر الآن قراءة أحدث منشورات القناة. أعد المحاولة.
+error-post-contended = أجهزة كثيرة ترسل إلى هذه القناة، فلم يُرسل شيء. أعد المحاولة.
+error-post-full = لا تتسع الخوادم لقناة أخرى أو لمزيد من النسخ في هذه. أخبر أحد الأمناء.
+error-post-unconfirmed = لم تؤكده الخوادم، لكنه قد يظهر مع ذلك. أرسله نفسه مجددًا، فلن يُضاف شيء مرتين.
+error-post-story = تتعذّر قراءة التقرير: { $reason }
+error-bad-label = يُسمّى المنشور برقمه، أو مثل ‎2-9f03c1aa إن اشترك اثنان فيه.
+error-no-feed-secret = هذا ليس سر قناة، فالسر يبدأ بـ«shelfsecret1».
+error-feed-secret-damaged = سر القناة تالف: فيه حرف خاطئ أو ناقص. انسخه مجددًا.
+error-feed-secret-newer = أُنشئ سر القناة بإصدار أحدث من Lanternshelf. حدّث البرنامج.
+error-feed-name = يجب أن يحوي اسم القناة شيئًا مرئيًا وألا يزيد على 160 بايت.
+error-secret-in-feed-name = يحوي الاسم أحد أسرار Lanternshelf نفسه، وسيراه كل القرّاء. اختر غيره.
+error-feed-name-taken = ملفات كثيرة تحمل هذا الاسم. اختر مجلدًا آخر.
+error-feed-file-exists = { $path } موجود من قبل وتُرك كما هو. اختر اسمًا آخر.
+error-feed-file-unwritten = تتعذّر كتابة { $path }: { $reason }.
+error-bad-feed-file = يتعذّر استخدام { $path } قناةً: { $reason }
+error-feed-is-no-file = يتعذّر استخدام { $path } قناةً: ليس ملفًا.

@@ -229,6 +229,7 @@ verified-and-saved = Verified and saved.
 published-every-block = Published. Every block is on three servers.
 save-has-stalled = waiting for the network
 time-left = about { $time } left
+post-became-dearer = Another machine has just posted with more copies. Cost: { $amount } more than was said.
 
 ## pdf-find.js
 
@@ -338,6 +339,7 @@ unread-damaged = damaged
 unread-encrypted = encrypted
 how-to-remove-covered-text = If it is meant to be secret, delete it with a tool that applies redactions, or publish pictures of the pages instead. Then check the new file.
 clean-copy-can-identify = The picture itself can still identify the camera, by its sensor's noise and its way of coding. What it shows and its sound can identify a place or a person.
+video-will-stall = Video will stall, since a reader's visit carries { $megabits } Mbit/s. Make a smaller one, and clean that: { $command }
 
 ## site/vault.js
 
@@ -1014,6 +1016,87 @@ article = Article
 
 the-browser-has-too-little = The browser has too little memory. Close other tabs, and try again.
 
+## marks.js
+
+mark-picture = picture
+mark-background-picture = background picture
+mark-picture-or-object = picture or object
+mark-video = video
+mark-sound = sound
+mark-recording = recording
+mark-object = object
+mark-shape = shape
+mark-shapes-on-some-slides = shapes on some slides
+mark-drawing = drawing
+mark-diagram = diagram
+mark-control = control
+mark-unknown-symbol = unknown symbol
+mark-unknown-number = unknown number
+mark-hidden-row = hidden row
+mark-hidden-column = hidden column
+mark-hidden-by-its-format = hidden by its format
+mark-deleted = deleted
+mark-inserted = inserted
+mark-hidden = hidden
+mark-struck-out = struck out
+mark-hidden-by-its-colour = hidden by its colour
+mark-in-white = in white
+mark-not-filled-in = not filled in
+mark-lines-joined-by-a-guess = lines joined by a guess
+mark-footnote = footnote
+mark-endnote = endnote
+mark-note = note
+mark-marked-note = marked note
+mark-speakers-note = speaker's note
+mark-comment = comment
+mark-text-box = text box
+mark-header = header
+mark-footer = footer
+mark-header-or-footer = header or footer
+mark-reading = reading
+mark-copy = copy
+mark-inner-file = inner file
+mark-slide = slide
+mark-chart-not-shown = chart, not shown
+mark-object-not-shown = object, not shown
+mark-numbers-not-shown = some numbers of lists, not shown
+mark-another-version = Another version of this mail
+mark-outside-the-parts = Outside the mail's parts
+header-from = From
+header-sender = Sender
+header-reply-to = Reply-To
+header-to = To
+header-cc = Cc
+header-bcc = Bcc
+header-date = Date
+header-subject = Subject
+header-keywords = Keywords
+header-comments = Comments
+header-starts = Starts
+header-resent = Resent-{ $header }
+label-text-box = Text box
+label-header-or-footer = Header or footer
+label-attached = Attached, and only in the saved file
+label-comment-on = Comment on { $cell }
+label-at = At { $cell }
+
+## review-words.js
+
+doing-listing = Listing
+doing-reading = Reading
+doing-comparing = Comparing
+doing-looking-for-secrets = Looking for secrets
+doing-looking-for-old-keys = Looking for old keys
+doing-indexing = Indexing
+doing-sorting-the-index = Sorting the index
+doing-pricing = Pricing
+doing-checking = Checking
+skipped-excluded = excluded
+skipped-hidden = hidden
+skipped-symbolic-link = symbolic link
+skipped-device = pipe, socket or device
+skipped-home = a client's home, with its secrets
+
 ## reading/src/refusal.rs
 
 error-key-does-not-open = The key is damaged: it does not open the data that it names. Ask for the key again.
@@ -1086,6 +1169,29 @@ error-no-such-path = The publication has no file or folder "{ $name }".
 error-too-large-to-read = "{ $name }" must be read whole, and has over 128 MiB. Save it, and open it in another program.
 error-zip-encrypted = "{ $name }" needs a password. Save the zip whole, and open it in another program.
 error-zip-mismatch = "{ $name }" is damaged: it does not match the zip's checksum or size.
+error-folder-newer = The folder was made by a newer Lanternshelf.
+error-folder-malformed = The folder's list of files is malformed.
+error-folder-false-count = The folder's list of files gives counts or sizes that do not add up.
+error-folder-bad-name = A name in the folder is empty, over 255 bytes, or could lead outside the folder.
+error-folder-collision = Two names in the folder collide or are out of order.
+error-folder-long-path = A path in the folder is over 2,048 bytes.
+error-folder-too-large = The folder has over 10,000,000 entries or over 512 MiB of names.
+error-bad-folder = This folder cannot be saved or listed; tell whoever published it: { $reason }
+error-output = Cannot save the file: { $reason }.
+error-zip-false-count = The zip is refused: it says that it has { $said } entries, but has { $found }.
+error-zip-bad-name = The zip is refused: the name "{ $name }" is empty, too long, or leads outside it.
+error-zip-duplicate = The zip is refused: it has two entries named "{ $name }".
+error-zip-bomb = Refused as a zip bomb: { $packed } bytes would unpack to { $size }.
+error-zip-method = "{ $name }" is packed by method { $method }, which cannot be unpacked here. Save the zip whole, and open it in another program.
+error-inexact-attachment = This attachment cannot be taken out exactly: { $reason } Save the whole mail instead.
+error-inexact-message = This cannot be taken out exactly: { $reason } Save the whole mailbox instead.
+error-mail-cut = the mail is cut short inside it.
+error-mail-encoding = its encoding is damaged.
+error-mail-unknown-encoding = its encoding is of an unknown kind.
+error-mail-headers = its headers are damaged.
+error-mail-piece = the mail holds only a piece of it, or a note of where it is.
+error-mailbox-bounds = it is not sure where the message begins and ends.
+error-mailbox-quoting = it is not sure whether the mailbox has added a ">" before "From".
 
 ## reading/src
 
@@ -1099,6 +1205,8 @@ error-no-article-file = That is no picture or style sheet that an article can us
 error-none-followed = None was followed. Address { $place } of { $count }: { $reason }
 error-shorter-than-listed = The publication is shorter than its list of files says.
 error-summary-outdated = This summary is old. Choose the file again.
+warning-renamed = { $name } as { $saved }
+warning-more-renamed = and { $count } more
 
 ## web/src
 
@@ -1152,7 +1260,7 @@ warning-no-path = Offline: your connection works and a guard answers, but no ser
 warning-tab-unanswered = Offline: none of the network's servers answers. If other websites work, Lanternshelf may be blocked here: use bridges. Otherwise try later, or get a newer copy of this page.
 warning-guards-gone = Offline: the guards in your network file have gone or changed, or something turns connections to them away. Try later, or get a newer network file. Bridges, a proxy or a new home also give this client other guards.
 warning-other-version = Offline: the network's servers run another version of Lanternshelf, which this one cannot talk to. Try later if they are being upgraded, or get their version.
-warning-obstructed = Offline: { $obstacles }.
+warning-obstructed = Offline: { $obstacles }
 warning-no-bridge-answers = Offline: no bridge answers. If your connection works, they may be blocked here, so get others.
 warning-proxy-unanswered = Offline: no guard answers through the proxy. Check that the proxy works; if it does, get a newer network file.
 warning-no-guard-answers = Offline: no guard answers. If your connection works, the network may be blocked here (use bridges, or a proxy such as Tor) or your network file may be too old. If all of this client's own guards are down, bridges, a proxy or a new home give it others.
@@ -1162,3 +1270,158 @@ warning-lane-offer = the { $lane } lane, which needs { $needs }
 warning-two-slower-lanes = Stop the client and start it on { $first }, or on { $second }, or use a faster connection.
 warning-slower-lane = Stop the client and start it on { $offer }, or use a faster connection.
 warning-no-slower-lane = No lane needs less, so use a faster connection.
+
+## net/src/obstacle.rs
+
+warning-website-unreachable = A guard's website cannot be reached.
+warning-website-misleads = A guard's website answers, but does not lead to its guard.
+warning-no-https = A guard or bridge has no public HTTPS address.
+warning-bridge-unreachable = The bridge at { $site } cannot be reached.
+warning-bridge-fails = The bridge at { $site } cannot be reached: { $reason }.
+warning-bridge-silent = The bridge at { $site } does not answer.
+warning-bridge-misleads = The bridge at { $site } answers, but does not lead to its guard.
+warning-no-ipv4 = This computer has no route to IPv4 addresses, directly or through NAT64.
+
+## web/src/notices/saving.rs
+
+error-save-exists = { $path } already exists. Move it, or save under another name.
+error-save-bad-name = This disk does not allow the name { $path }. Save it under another.
+error-save-no-such-entry = The folder has no such file or subfolder. Look at its list of files.
+error-save-deleted = What had arrived for { $path } was deleted or moved. Fetch it again.
+error-save-in-use = This is being fetched to the same place already. Wait for that, or stop it.
+error-save-too-large = Cannot save { $path }: this disk takes no file so large. Save it on another disk.
+error-save-silent-disk = Cannot save { $path }: its disk does not answer. Bring it back, or save on another disk.
+error-save-disk-full = Disk full: cannot save { $path }: { $reason }. Free some space, or save it on another disk.
+error-save-disk = Cannot save { $path }: { $reason }. Save it in a folder that you can write to.
+error-folder-unsaved = This folder cannot be saved; tell whoever published it: { $reason }
+error-zip-part-unsaved = This part of the zip cannot be saved as a folder: { $reason } Save its files one by one.
+error-kept-garbled-passphrase = Some letters of the passphrase were lost on the way. Type it, or give it in UTF-8.
+error-kept-newer = The follows were kept by a newer Lanternshelf. Update the program.
+error-kept-too-large = Kept stories can take 1 GiB at most.
+error-kept-follows-file = Cannot use the file of kept follows: { $reason }.
+error-kept-stories-file = Cannot use kept-stories, the file of kept stories: { $reason }.
+error-kept-unsaved = This holds only until the client stops, unless a later save works: { $reason }.
+
+## client/src/wallet
+
+pass-nothing-drawn = nothing has been drawn for this period
+pass-left = { $left } of { $total } is left until { $date }
+pass-left-at-most = at most { $left } of { $total } is left until { $date }
+pass-coming = { $left }, and { $amount } of that is still being drawn
+pass-held = { $left }. Another { $amount } is held for unfinished publishing
+pass-cost = Cost: { $due } of the allowance.
+pass-cost-leaves = Cost: { $due } of the allowance, which leaves { $left }.
+pass-cost-paid = { $cost } An earlier try has paid the other { $paid }.
+pass-cannot-pay = It cannot be paid: { $reason }
+pass-take-care = Take care: { $reason }
+pass-clock-hours-ahead = This computer's clock is { $count } hours ahead of the stewards'. Set its date and time.
+pass-clock-days-ahead = This computer's clock is { $count } days ahead of the stewards'. Set its date and time.
+pass-some-stands-out = { $amount } of the allowance would stand out: a steward has not signed it. A server could tell that what it pays for has one publisher. The client asks again within ten minutes; if this lasts, tell a steward.
+pass-spending-stands-out = { $amount } of what this would spend would stand out: a steward has not signed it. A server could tell that what it pays for has one publisher. The client asks again within ten minutes; if this lasts, tell a steward.
+pass-stands-out = The allowance that this needs would stand out: a steward has not signed it. A server could tell that what it pays for has one publisher. The client asks again within ten minutes; if this lasts, tell a steward. Try again then. To spend it all the same, start again and agree to the warning, or add --stand-out.
+pass-needed-by-others = Other publishes that are running need the rest of the allowance.
+pass-still-drawing = The pass's allowance is still being drawn, or other publishes need it. Leave the client running, and try again later.
+pass-wait-or-ask = Wait until it renews, or ask a steward to raise it and then refresh it. The pass's id is { $id }.
+pass-too-little = The pass has { $left } of its allowance left, and this needs { $cost }. { $reason }
+pass-too-little-unheld = The pass has { $left } of its allowance left, and this needs { $cost }. Another { $held } went to publishing that did not end. { $reason }
+pass-rest-not-granted = Too few of the present stewards have accepted this pass to sign another { $amount } of the pass's allowance. Ask a steward.
+pass-not-granted = The stewards grant this pass no allowance: it is stopped, or too few have accepted it. Ask a steward.
+pass-rest-unanswered = Too few stewards have answered to draw another { $amount } of the pass's allowance. Leave the client running: it tries again within ten minutes.
+pass-unanswered = Too few stewards have answered to draw the pass's allowance. Leave the client running: it tries again within ten minutes.
+pass-wrong-date = This computer's date is far ahead of the stewards' lists, so the allowance cannot be drawn. Set the date; if it is right, too few stewards answer.
+pass-unsaved = The allowance cannot be saved in the client's home, so none is drawn or spent. Free some room on its disk, and check that it can be written to.
+pass-spent-by-a-copy = A copy of this home has spent at least { $amount } of its allowance, as happens when a home is restored from a backup. If this one was not, tell a steward.
+pass-drawn-elsewhere = Another home with the same pass drew { $amount } of its allowance. If that was not you, tell a steward; if it was, ask for a pass for each.
+pass-tokens-refused = Servers keep refusing the pass's tokens, so this computer's date or its list of stewards may be out of date. Check the date, leave the client running, and try again later.
+pass-tokens-unchecked = No server has said whether the pass's tokens are still good, so no more were spent. Check your connection, and try again later.
+pass-tokens-unsaved = Cannot save the pass's tokens in the client's home, so free some room there: { $reason }.
+
+## web/src/notices/publishing.rs
+
+error-ask-for-a-pass = Publishing needs a pass. Ask a steward for one.
+error-bad-base = Cannot use the earlier edition: { $reason }
+error-neither-file-nor-folder = That is neither a file nor a folder. Choose another.
+error-publish-no-pass = Publishing needs a pass. Start the client with --pass FILE.
+error-publish-pass-refused = The network refused the pass: it is retired or unknown. Ask a steward for a new one.
+error-publish-no-witnesses = Too few servers answer to check the pass's tokens. Try again later.
+error-publish-network-full = The network is full: its servers have no room for this. Tell a steward. Any part that went up has been paid for, which counts only if you publish the same file again.
+error-publish-room-taken = The network is busy: it is nearly full, and other publishes have taken the room that is left. Try again in a minute: what went up from a named file is not paid for again.
+error-publish-reclaimed = Part of the upload is gone, as the network is short of room or has just lost many servers. Publish it again.
+error-publish-busy = The network is busy: it has taken nothing for 60 s. Try again later.
+error-publish-unreachable = The network does not answer: too few of its servers were reached. Try again later.
+error-publish-unseeded = The network offered no stored data to mix the file with. Ask a steward to seed it.
+error-publish-one-courier = Only one of the network's couriers runs, and it takes two to publish without being marked. Tell a steward, or try again later.
+error-publish-few-receipts = Too few servers gave receipts, so the file is not saved. Try again later: what went up from a named file is not paid for again.
+error-publish-old-servers = The network's servers run an older version, which cannot check that the file is saved. Ask a steward to upgrade them: what went up from a named file is not paid for again.
+error-under-way = This is being published already. Wait for that to end, or cancel it.
+error-publish-cost-rose = Nothing was published, because its cost has risen: an earlier try has been finished or forgotten meanwhile. Publish it again for a new summary.
+error-publish-other-content = An earlier try sent other content, which this one cannot build on. Publish it again.
+error-publish-too-large = A publication holds up to 4 TiB. Publish smaller parts.
+error-publish-base-lost = Part of the earlier edition is no longer on the network. Publish without a base.
+error-publish-long-name = The name is longer than 1024 bytes. Rename it.
+error-publish-unread = Cannot read what is to be published: { $reason }.
+error-publish-no-record = Cannot keep the record that lets a publish resume: { $reason }.
+error-stopped-part-way = { $reason } At least { $amount } of the allowance has been spent on it. A repeat pays only for the rest, unless what has gone up has changed.
+error-source-unreadable = Cannot read { $path }: { $reason }. Check the path and its permissions.
+error-source-changed = { $path } has changed since it was chosen, so there is no key. Publish it again once it is final.
+error-source-removed = { $path } was moved or deleted after it was chosen, so there is no key. Publish it from its new place, or do without it.
+error-source-secret = { $path } holds one of Lanternshelf's own secrets, which is never published. Leave it out.
+error-source-unsearched = { $path } could not be searched to its end for Lanternshelf's own secrets, so there is no key. It may hold a damaged archive: unpack it, and publish what it holds. Or try again, with a file if this was a pipe.
+error-source-home = { $path } is a client's home, whose secrets could identify you. Choose another folder.
+error-source-holds-key = { $path } holds a key. An earlier edition's key opens all that you removed or changed, so leave it out. If it is another story's, publish with --allow-keys-in and this file's path, or '*' for a pipe.
+error-source-folder = Cannot publish { $path }: { $reason } Publish smaller parts of it.
+error-bad-pattern = Cannot use a pattern of what to leave out: { $reason }.
+error-long-patterns = The patterns are too many or too long. Use fewer, with `*` for what differs.
+error-pattern-inside = The pattern "{ $pattern }" cannot leave out what is inside { $path }, which goes whole or not at all. Remove that from it, or leave all of it out, or give only the paths that you mean.
+error-pattern-unlisted = The pattern "{ $pattern }" cannot leave out what may be inside { $path }, which is or holds an archive that cannot be listed. Unpack it, or leave it out. To send it whole, write the pattern as "{ $whole }".
+error-source-no-editions = Only a folder can be a new edition of another. Publish this without a base.
+error-source-unindexed = Cannot build the search index in { $path }: { $reason }. Make room, or publish with --no-index.
+error-not-cleaned = { $path } is not cleaned: { $reason }.
+error-none-cleaned = { $path } holds no file that could be cleaned.
+error-clean-other-format = it is not a JPEG, PNG, WebP, HEIC, MP4 or MOV
+error-clean-damaged = it is damaged or cut short
+error-clean-too-large = a part of it is too large
+error-clean-unlisted = it is coded with "{ $name }", which may hold details. Convert it, and clean the result
+error-clean-layout = it is laid out in an unusual way. Convert it, and clean the result
+error-clean-broke-off = reading it broke off
+error-clean-still-holds = its copy would still hold: { $left }
+error-clean-changed = it changed while it was read
+error-clean-not-a-file = it is a link or a special file
+
+## web/src/notices/posting.rs
+
+error-post-title = A title must have something visible in it, and at most 1000 bytes.
+error-post-secret-in-title = The title holds one of Lanternshelf's own secrets, which is never posted. Choose another.
+error-post-copies = A story can have 1 to 24 copies.
+error-post-no-such-entry = The feed has no entry { $entry } on the servers that answer. If it was confirmed, try later.
+error-post-shared-number = Several entries have that number, so nothing was posted. Say which one this corrects: { $choices }. A preview, as with --dry-run, shows the chosen one's title.
+error-post-choice = { $entry }
+error-post-choice-correction = { $entry } (a correction of { $old })
+error-post-either = { $first }, or { $second }
+error-post-outdated = Entry { $entry } has been corrected already, so nothing was posted. The story's newest version is entry { $newest }. To change it, post a correction of entry { $newest }.
+error-post-tangled = This is entry { $entry } already, but the feed has too many branches to confirm that. The next new post joins them.
+error-post-contested = This is entry { $entry } already, but another entry has that number too, and may be the one that was confirmed, so nothing was posted. If this one never printed a number, post it as a correction of entry { $entry }.
+error-post-gap = Some of the feed's entries up to number { $entry } cannot be read just now, so nothing was posted: this could repeat one, or undo a correction. Try again later. If they are lost and you know that this post is new, add --despite-gaps.
+error-post-fewer-copies = This is entry { $entry } already, with fewer copies. To add copies, post it as a correction of that entry.
+error-post-corrected = This is entry { $entry } already, and entry { $by } corrects it, so nothing was posted. To bring it back, post it as a correction of entry { $by }.
+error-post-maybe-corrected = Entry { $entry } is shown as corrected by entry { $by }, which may be of another story, so nothing was posted. If it is the same story, correct entry { $by }. If not, post this as a correction of entry { $own }.
+error-post-closed = The feed is closed. Create a new one.
+error-post-spoiled = Someone else with the feed's secret has made it unusable. Close it, and create a new one.
+error-post-newer = The feed was last written by a newer Lanternshelf. Update the program.
+error-post-no-quorum = Too few of the network's servers answer, so nothing was posted. Try again later.
+error-post-unread = The feed's latest entries cannot be read just now. Try again.
+error-post-contended = Too many machines are posting to this feed, so nothing was posted. Try again.
+error-post-full = The servers have no room for another feed, or for more copies in this one. Tell a steward.
+error-post-unconfirmed = The servers did not confirm it, but it may still appear. Run the same command again, which adds nothing twice.
+error-post-story = Cannot read the story: { $reason }
+error-bad-label = An entry is named by its number, or like 2-9f03c1aa if two share that.
+error-no-feed-secret = This is not a feed's secret, which starts with "shelfsecret1".
+error-feed-secret-damaged = The feed's secret is damaged: a character is wrong or missing. Copy it again.
+error-feed-secret-newer = The feed's secret was made by a newer Lanternshelf. Update the program.
+error-feed-name = A feed's name must have something visible in it, and at most 160 bytes.
+error-secret-in-feed-name = The name holds one of Lanternshelf's own secrets, and all readers would see it. Choose another.
+error-feed-name-taken = Too many files have this name. Choose another folder.
+error-feed-file-exists = { $path } exists already, and was left as it is. Choose another name.
+error-feed-file-unwritten = Cannot write { $path }: { $reason }.
+error-bad-feed-file = Cannot use { $path } as the feed: { $reason }
+error-feed-is-no-file = Cannot use { $path } as the feed: it is not a file.

@@ -226,6 +226,7 @@ verified-and-saved = Verificado y guardado.
 published-every-block = Publicado. Cada bloque está en tres servidores.
 save-has-stalled = esperando a la red
 time-left = tiempo restante: aprox. { $time }
+post-became-dearer = Otro equipo acaba de enviar una entrada con más copias. Costo: { $amount } más de lo dicho.
 
 ## pdf-find.js
 
@@ -335,6 +336,7 @@ unread-damaged = dañado
 unread-encrypted = cifrado
 how-to-remove-covered-text = Si debe ser secreto, bórralo con una herramienta que elimine de verdad lo tachado, o publica imágenes de las páginas. Después comprueba el archivo nuevo.
 clean-copy-can-identify = La propia imagen aún puede identificar la cámara, por el ruido de su sensor y su forma de codificar. Lo que muestra y su sonido pueden identificar un lugar o a una persona.
+video-will-stall = El video se cortará, porque la visita de un lector lleva { $megabits } Mbit/s. Haz uno más pequeño y límpialo: { $command }
 
 ## site/vault.js
 
@@ -1011,6 +1013,87 @@ article = Artículo
 
 the-browser-has-too-little = El navegador tiene muy poca memoria. Cierra otras pestañas e inténtalo de nuevo.
 
+## marks.js
+
+mark-picture = imagen
+mark-background-picture = imagen de fondo
+mark-picture-or-object = imagen u objeto
+mark-video = video
+mark-sound = sonido
+mark-recording = grabación
+mark-object = objeto
+mark-shape = forma
+mark-shapes-on-some-slides = formas en algunas diapositivas
+mark-drawing = dibujo
+mark-diagram = diagrama
+mark-control = control
+mark-unknown-symbol = símbolo desconocido
+mark-unknown-number = número desconocido
+mark-hidden-row = fila oculta
+mark-hidden-column = columna oculta
+mark-hidden-by-its-format = oculto por su formato
+mark-deleted = eliminado
+mark-inserted = insertado
+mark-hidden = oculto
+mark-struck-out = tachado
+mark-hidden-by-its-colour = oculto por su color
+mark-in-white = en blanco
+mark-not-filled-in = sin rellenar
+mark-lines-joined-by-a-guess = líneas unidas por conjetura
+mark-footnote = nota al pie
+mark-endnote = nota final
+mark-note = nota
+mark-marked-note = nota con signo
+mark-speakers-note = nota del orador
+mark-comment = comentario
+mark-text-box = cuadro de texto
+mark-header = encabezado
+mark-footer = pie de página
+mark-header-or-footer = encabezado o pie
+mark-reading = lectura
+mark-copy = copia
+mark-inner-file = archivo interno
+mark-slide = diapositiva
+mark-chart-not-shown = gráfico, no se muestra
+mark-object-not-shown = objeto, no se muestra
+mark-numbers-not-shown = algunos números de listas, no se muestran
+mark-another-version = Otra versión de este correo
+mark-outside-the-parts = Fuera de las partes del correo
+header-from = De
+header-sender = Remitente
+header-reply-to = Responder a
+header-to = Para
+header-cc = Cc
+header-bcc = Cco
+header-date = Fecha
+header-subject = Asunto
+header-keywords = Palabras clave
+header-comments = Notas
+header-starts = Empieza
+header-resent = { $header } (reenvío)
+label-text-box = Cuadro de texto
+label-header-or-footer = Encabezado o pie
+label-attached = Adjunto, solo en el archivo guardado
+label-comment-on = Comentario sobre { $cell }
+label-at = En { $cell }
+
+## review-words.js
+
+doing-listing = Listando
+doing-reading = Leyendo
+doing-comparing = Comparando
+doing-looking-for-secrets = Buscando secretos
+doing-looking-for-old-keys = Buscando claves antiguas
+doing-indexing = Indexando
+doing-sorting-the-index = Ordenando el índice
+doing-pricing = Calculando el costo
+doing-checking = Comprobando
+skipped-excluded = excluido
+skipped-hidden = oculto
+skipped-symbolic-link = enlace simbólico
+skipped-device = tubería, socket o dispositivo
+skipped-home = carpeta de inicio de un cliente, con sus secretos
+
 ## reading/src/refusal.rs
 
 error-key-does-not-open = La clave está dañada: no abre los datos a los que apunta. Pide la clave otra vez.
@@ -1083,6 +1166,29 @@ error-no-such-path = La publicación no tiene ningún archivo o carpeta «{ $nam
 error-too-large-to-read = «{ $name }» debe leerse entero y ocupa más de 128 MiB. Guárdalo y ábrelo en otro programa.
 error-zip-encrypted = «{ $name }» necesita contraseña. Guarda el zip entero y ábrelo en otro programa.
 error-zip-mismatch = «{ $name }» está dañado: no coincide con la suma de comprobación o el tamaño que indica el zip.
+error-folder-newer = La carpeta se creó con un Lanternshelf más reciente.
+error-folder-malformed = La lista de archivos de la carpeta está mal formada.
+error-folder-false-count = En la lista de archivos de la carpeta no cuadran las cantidades o los tamaños.
+error-folder-bad-name = Un nombre de la carpeta está vacío, supera 255 bytes o podría llevar fuera de ella.
+error-folder-collision = Dos nombres de la carpeta coinciden o están desordenados.
+error-folder-long-path = Una ruta de la carpeta supera 2048 bytes.
+error-folder-too-large = La carpeta tiene más de 10 000 000 de elementos o más de 512 MiB de nombres.
+error-bad-folder = Esta carpeta no se puede guardar ni listar; avisa a quien la publicó: { $reason }
+error-output = No se puede guardar el archivo: { $reason }.
+error-zip-false-count = Zip rechazado: dice tener { $said } elementos, pero tiene { $found }.
+error-zip-bad-name = Zip rechazado: el nombre «{ $name }» está vacío, es demasiado largo o lleva fuera de él.
+error-zip-duplicate = Zip rechazado: tiene dos elementos llamados «{ $name }».
+error-zip-bomb = Rechazado como bomba zip: { $packed } bytes se descomprimirían en { $size }.
+error-zip-method = «{ $name }» está comprimido con el método { $method }, que aquí no se puede descomprimir. Guarda el zip entero y ábrelo en otro programa.
+error-inexact-attachment = Este adjunto no se puede extraer con exactitud: { $reason } Guarda el correo entero.
+error-inexact-message = Esto no se puede extraer con exactitud: { $reason } Guarda el buzón entero.
+error-mail-cut = el correo se corta dentro de él.
+error-mail-encoding = su codificación está dañada.
+error-mail-unknown-encoding = su codificación es de un tipo desconocido.
+error-mail-headers = sus cabeceras están dañadas.
+error-mail-piece = el correo solo tiene un trozo, o una nota de dónde está.
+error-mailbox-bounds = no es seguro dónde empieza y termina el mensaje.
+error-mailbox-quoting = no es seguro si el buzón ha añadido un «>» antes de «From».
 
 ## reading/src
 
@@ -1096,6 +1202,8 @@ error-no-article-file = Eso no es una imagen ni una hoja de estilo que un artíc
 error-none-followed = No se siguió ninguno. Dirección { $place } de { $count }: { $reason }
 error-shorter-than-listed = La publicación es más corta de lo que dice su lista de archivos.
 error-summary-outdated = Este resumen es antiguo. Elige el archivo otra vez.
+warning-renamed = { $name } como { $saved }
+warning-more-renamed = y { $count } más
 
 ## web/src
 
@@ -1149,7 +1257,7 @@ warning-no-path = Sin conexión: tu conexión funciona y un guardián responde, 
 warning-tab-unanswered = Sin conexión: ningún servidor de la red responde. Si otros sitios web funcionan, puede que Lanternshelf esté bloqueado aquí: usa puentes. Si no, inténtalo más tarde, o consigue una copia más reciente de esta página.
 warning-guards-gone = Sin conexión: los guardianes de tu archivo de red han desaparecido o cambiado, o algo rechaza las conexiones con ellos. Inténtalo más tarde, o consigue un archivo de red más reciente. Los puentes, un proxy o una carpeta de inicio nueva también dan otros guardianes a este cliente.
 warning-other-version = Sin conexión: los servidores de la red usan otra versión de Lanternshelf, con la que esta no puede comunicarse. Inténtalo más tarde si los están actualizando, o consigue su versión.
-warning-obstructed = Sin conexión: { $obstacles }.
+warning-obstructed = Sin conexión: { $obstacles }
 warning-no-bridge-answers = Sin conexión: ningún puente responde. Si tu conexión funciona, puede que estén bloqueados aquí, así que consigue otros.
 warning-proxy-unanswered = Sin conexión: ningún guardián responde a través del proxy. Comprueba que el proxy funciona; si es así, consigue un archivo de red más reciente.
 warning-no-guard-answers = Sin conexión: ningún guardián responde. Si tu conexión funciona, puede que la red esté bloqueada aquí (usa puentes, o un proxy como Tor) o que tu archivo de red sea demasiado antiguo. Si todos los guardianes de este cliente están caídos, los puentes, un proxy o una carpeta de inicio nueva le dan otros.
@@ -1159,3 +1267,158 @@ warning-lane-offer = el carril { $lane }, que necesita { $needs }
 warning-two-slower-lanes = Detén el cliente e inícialo en { $first }, o en { $second }, o usa una conexión más rápida.
 warning-slower-lane = Detén el cliente e inícialo en { $offer }, o usa una conexión más rápida.
 warning-no-slower-lane = Ningún carril necesita menos, así que usa una conexión más rápida.
+
+## net/src/obstacle.rs
+
+warning-website-unreachable = No se puede llegar al sitio web de un guardián.
+warning-website-misleads = El sitio web de un guardián responde, pero no lleva a su guardián.
+warning-no-https = Un guardián o un puente no tiene dirección HTTPS pública.
+warning-bridge-unreachable = No se puede llegar al puente de { $site }.
+warning-bridge-fails = No se puede llegar al puente de { $site }: { $reason }.
+warning-bridge-silent = El puente de { $site } no responde.
+warning-bridge-misleads = El puente de { $site } responde, pero no lleva a su guardián.
+warning-no-ipv4 = Este equipo no tiene ruta a direcciones IPv4, ni directa ni por NAT64.
+
+## web/src/notices/saving.rs
+
+error-save-exists = { $path } ya existe. Muévelo, o guarda con otro nombre.
+error-save-bad-name = Este disco no admite el nombre { $path }. Guárdalo con otro.
+error-save-no-such-entry = La carpeta no tiene ese archivo o subcarpeta. Mira su lista de archivos.
+error-save-deleted = Lo que había llegado de { $path } se borró o se movió. Descárgalo de nuevo.
+error-save-in-use = Esto ya se está descargando en el mismo lugar. Espera a que termine, o detenlo.
+error-save-too-large = No se puede guardar { $path }: este disco no admite archivos tan grandes. Guárdalo en otro disco.
+error-save-silent-disk = No se puede guardar { $path }: su disco no responde. Vuelve a conectarlo, o guarda en otro disco.
+error-save-disk-full = Disco lleno: no se puede guardar { $path }: { $reason }. Libera espacio, o guárdalo en otro disco.
+error-save-disk = No se puede guardar { $path }: { $reason }. Guárdalo en una carpeta donde puedas escribir.
+error-folder-unsaved = Esta carpeta no se puede guardar; avisa a quien la publicó: { $reason }
+error-zip-part-unsaved = Esta parte del zip no se puede guardar como carpeta: { $reason } Guarda sus archivos uno a uno.
+error-kept-garbled-passphrase = Algunas letras de la frase de contraseña se perdieron por el camino. Escríbela, o dala en UTF-8.
+error-kept-newer = Los canales los conservó un Lanternshelf más reciente. Actualiza el programa.
+error-kept-too-large = Las noticias conservadas pueden ocupar 1 GiB como máximo.
+error-kept-follows-file = No se puede usar el archivo de canales conservados: { $reason }.
+error-kept-stories-file = No se puede usar kept-stories, el archivo de noticias conservadas: { $reason }.
+error-kept-unsaved = Esto solo dura hasta que el cliente se detenga, salvo que un guardado posterior funcione: { $reason }.
+
+## client/src/wallet
+
+pass-nothing-drawn = no se ha retirado nada para este periodo
+pass-left = quedan { $left } de { $total } hasta el { $date }
+pass-left-at-most = quedan como mucho { $left } de { $total } hasta el { $date }
+pass-coming = { $left }, y { $amount } de eso aún se está retirando
+pass-held = { $left }. Otros { $amount } están reservados para publicaciones sin terminar
+pass-cost = Costo: { $due } de la cuota.
+pass-cost-leaves = Costo: { $due } de la cuota, y quedarán { $left }.
+pass-cost-paid = { $cost } Un intento anterior pagó los otros { $paid }.
+pass-cannot-pay = No se puede pagar: { $reason }
+pass-take-care = Cuidado: { $reason }
+pass-clock-hours-ahead = El reloj de este equipo va { $count } horas por delante del de los custodios. Ajusta su fecha y hora.
+pass-clock-days-ahead = El reloj de este equipo va { $count } días por delante del de los custodios. Ajusta su fecha y hora.
+pass-some-stands-out = { $amount } de la cuota llamarían la atención: falta la firma de un custodio. Un servidor podría notar que todo lo que se paga así tiene un mismo autor. El cliente vuelve a pedirla en diez minutos como mucho; si esto persiste, avisa a un custodio.
+pass-spending-stands-out = { $amount } de lo que se gastaría llamarían la atención: falta la firma de un custodio. Un servidor podría notar que todo lo que se paga así tiene un mismo autor. El cliente vuelve a pedirla en diez minutos como mucho; si esto persiste, avisa a un custodio.
+pass-stands-out = La cuota que hace falta llamaría la atención: falta la firma de un custodio. Un servidor podría notar que todo lo que se paga así tiene un mismo autor. El cliente vuelve a pedirla en diez minutos como mucho; si esto persiste, avisa a un custodio. Inténtalo entonces. Para gastarla de todos modos, empieza de nuevo y acepta la advertencia, o añade --stand-out.
+pass-needed-by-others = Otras publicaciones en curso necesitan el resto de la cuota.
+pass-still-drawing = La cuota del pase aún se está retirando, o la necesitan otras publicaciones. Deja el cliente en marcha e inténtalo más tarde.
+pass-wait-or-ask = Espera a que se renueve, o pide a un custodio que la aumente y luego actualízala. El identificador del pase es { $id }.
+pass-too-little = Al pase le quedan { $left } de su cuota, y esto necesita { $cost }. { $reason }
+pass-too-little-unheld = Al pase le quedan { $left } de su cuota, y esto necesita { $cost }. Otros { $held } se fueron en publicaciones que no terminaron. { $reason }
+pass-rest-not-granted = Muy pocos de los custodios actuales han aceptado este pase para firmar otros { $amount } de su cuota. Pregunta a un custodio.
+pass-not-granted = Los custodios no dan cuota a este pase: está suspendido, o muy pocos lo han aceptado. Pregunta a un custodio.
+pass-rest-unanswered = Han respondido muy pocos custodios para retirar otros { $amount } de la cuota del pase. Deja el cliente en marcha: lo reintenta en diez minutos como mucho.
+pass-unanswered = Han respondido muy pocos custodios para retirar la cuota del pase. Deja el cliente en marcha: lo reintenta en diez minutos como mucho.
+pass-wrong-date = La fecha de este equipo va muy por delante de las listas de los custodios, así que no se puede retirar la cuota. Ajusta la fecha; si es correcta, responden muy pocos custodios.
+pass-unsaved = La cuota no se puede guardar en la carpeta de inicio del cliente, así que no se retira ni se gasta. Libera espacio en su disco y comprueba que se puede escribir.
+pass-spent-by-a-copy = Una copia de esta carpeta de inicio ha gastado al menos { $amount } de su cuota, como ocurre al restaurar un respaldo. Si no se restauró, avisa a un custodio.
+pass-drawn-elsewhere = Otra carpeta de inicio con el mismo pase retiró { $amount } de su cuota. Si no fuiste tú, avisa a un custodio; si fuiste tú, pide un pase para cada una.
+pass-tokens-refused = Los servidores siguen rechazando las fichas del pase, así que la fecha de este equipo o su lista de custodios pueden estar desfasadas. Revisa la fecha, deja el cliente en marcha e inténtalo más tarde.
+pass-tokens-unchecked = Ningún servidor ha dicho si las fichas del pase siguen valiendo, así que no se gastaron más. Revisa tu conexión e inténtalo más tarde.
+pass-tokens-unsaved = No se pueden guardar las fichas del pase en la carpeta de inicio del cliente, así que libera espacio allí: { $reason }.
+
+## web/src/notices/publishing.rs
+
+error-ask-for-a-pass = Para publicar hace falta un pase. Pídelo a un custodio.
+error-bad-base = No se puede usar la edición anterior: { $reason }
+error-neither-file-nor-folder = Eso no es un archivo ni una carpeta. Elige otro.
+error-publish-no-pass = Para publicar hace falta un pase. Inicia el cliente con --pass FILE.
+error-publish-pass-refused = La red rechazó el pase: está retirado o es desconocido. Pide uno nuevo a un custodio.
+error-publish-no-witnesses = Responden muy pocos servidores para comprobar las fichas del pase. Inténtalo más tarde.
+error-publish-network-full = La red está llena: sus servidores no tienen sitio para esto. Avisa a un custodio. Lo que se subió ya está pagado, y solo cuenta si vuelves a publicar el mismo archivo.
+error-publish-room-taken = La red está ocupada: está casi llena, y otras publicaciones han tomado el sitio que queda. Inténtalo en un minuto: lo que ya se subió del archivo no se paga otra vez.
+error-publish-reclaimed = Parte de lo subido se ha perdido, porque a la red le falta sitio o acaba de perder muchos servidores. Publícalo de nuevo.
+error-publish-busy = La red está ocupada: no ha aceptado nada en 60 s. Inténtalo más tarde.
+error-publish-unreachable = La red no responde: se alcanzaron muy pocos de sus servidores. Inténtalo más tarde.
+error-publish-unseeded = La red no ofreció datos guardados con los que mezclar el archivo. Pide a un custodio que la siembre.
+error-publish-one-courier = Solo funciona uno de los mensajeros de la red, y hacen falta dos para publicar sin quedar marcado. Avisa a un custodio, o inténtalo más tarde.
+error-publish-few-receipts = Muy pocos servidores dieron recibo, así que el archivo no está guardado. Inténtalo más tarde: lo que ya se subió del archivo no se paga otra vez.
+error-publish-old-servers = Los servidores de la red usan una versión anterior, que no puede comprobar que el archivo está guardado. Pide a un custodio que los actualice: lo que ya se subió del archivo no se paga otra vez.
+error-under-way = Esto ya se está publicando. Espera a que termine, o cancélalo.
+error-publish-cost-rose = No se publicó nada, porque su costo ha subido: entretanto se terminó u olvidó un intento anterior. Publícalo de nuevo para ver otro resumen.
+error-publish-other-content = Un intento anterior envió otro contenido, que este no puede aprovechar. Publícalo de nuevo.
+error-publish-too-large = Una publicación admite hasta 4 TiB. Publica partes más pequeñas.
+error-publish-base-lost = Parte de la edición anterior ya no está en la red. Publica sin base.
+error-publish-long-name = El nombre supera 1024 bytes. Cámbialo.
+error-publish-unread = No se puede leer lo que se va a publicar: { $reason }.
+error-publish-no-record = No se puede guardar el registro que permite reanudar una publicación: { $reason }.
+error-stopped-part-way = { $reason } Se han gastado en ello al menos { $amount } de la cuota. Al repetir solo se paga el resto, salvo que lo subido haya cambiado.
+error-source-unreadable = No se puede leer { $path }: { $reason }. Revisa la ruta y sus permisos.
+error-source-changed = { $path } ha cambiado desde que se eligió, así que no hay clave. Publícalo de nuevo cuando sea definitivo.
+error-source-removed = { $path } se movió o se borró después de elegirlo, así que no hay clave. Publícalo desde su nuevo lugar, o prescinde de él.
+error-source-secret = { $path } contiene uno de los secretos del propio Lanternshelf, que nunca se publican. Exclúyelo.
+error-source-unsearched = No se pudo revisar { $path } hasta el final en busca de secretos del propio Lanternshelf, así que no hay clave. Puede contener un archivo comprimido dañado: descomprímelo y publica su contenido. O inténtalo de nuevo, con un archivo si era una tubería.
+error-source-home = { $path } es la carpeta de inicio de un cliente, cuyos secretos podrían identificarte. Elige otra carpeta.
+error-source-holds-key = { $path } contiene una clave. La de una edición anterior abre todo lo que quitaste o cambiaste, así que exclúyelo. Si es de otra noticia, publica con --allow-keys-in y la ruta de este archivo, o '*' para una tubería.
+error-source-folder = No se puede publicar { $path }: { $reason } Publica partes más pequeñas.
+error-bad-pattern = No se puede usar un patrón de exclusión: { $reason }.
+error-long-patterns = Los patrones son demasiados o demasiado largos. Usa menos, con `*` para lo que varía.
+error-pattern-inside = El patrón «{ $pattern }» no puede excluir lo que hay dentro de { $path }, que va entero o no va. Quítalo de ahí, o exclúyelo entero, o indica solo las rutas que quieres.
+error-pattern-unlisted = El patrón «{ $pattern }» no puede excluir lo que pueda haber dentro de { $path }, que es o contiene un archivo comprimido que no se puede listar. Descomprímelo o exclúyelo. Para enviarlo entero, escribe el patrón como «{ $whole }».
+error-source-no-editions = Solo una carpeta puede ser una nueva edición de otra. Publica esto sin base.
+error-source-unindexed = No se puede crear el índice de búsqueda en { $path }: { $reason }. Haz sitio, o publica sin índice.
+error-not-cleaned = { $path } no se limpió: { $reason }.
+error-none-cleaned = { $path } no contiene ningún archivo que se pudiera limpiar.
+error-clean-other-format = no es JPEG, PNG, WebP, HEIC, MP4 ni MOV
+error-clean-damaged = está dañado o incompleto
+error-clean-too-large = una parte es demasiado grande
+error-clean-unlisted = está codificado con «{ $name }», que puede contener detalles. Conviértelo y limpia el resultado
+error-clean-layout = tiene una estructura inusual. Conviértelo y limpia el resultado
+error-clean-broke-off = su lectura se interrumpió
+error-clean-still-holds = su copia aún contendría: { $left }
+error-clean-changed = cambió mientras se leía
+error-clean-not-a-file = es un enlace o un archivo especial
+
+## web/src/notices/posting.rs
+
+error-post-title = Un título debe tener algo visible, y 1000 bytes como máximo.
+error-post-secret-in-title = El título contiene uno de los secretos del propio Lanternshelf, que nunca se envían. Elige otro.
+error-post-copies = Una noticia puede tener de 1 a 24 copias.
+error-post-no-such-entry = El canal no tiene la entrada { $entry } en los servidores que responden. Si se confirmó, inténtalo más tarde.
+error-post-shared-number = Varias entradas tienen ese número, así que no se envió nada. Indica cuál corrige esta: { $choices }. La vista previa muestra el título de la elegida.
+error-post-choice = { $entry }
+error-post-choice-correction = { $entry } (una corrección de { $old })
+error-post-either = { $first }, o { $second }
+error-post-outdated = La entrada { $entry } ya se corrigió, así que no se envió nada. La versión más reciente de la noticia es la entrada { $newest }. Para cambiarla, envía una corrección de la entrada { $newest }.
+error-post-tangled = Esta ya es la entrada { $entry }, pero el canal tiene demasiadas ramas para confirmarlo. La próxima entrada nueva las une.
+error-post-contested = Esta ya es la entrada { $entry }, pero otra tiene también ese número y puede ser la que se confirmó, así que no se envió nada. Si esta nunca mostró un número, envíala como corrección de la entrada { $entry }.
+error-post-gap = Algunas entradas del canal hasta la n.º { $entry } no se pueden leer ahora, así que no se envió nada: esta podría repetir una o deshacer una corrección. Inténtalo más tarde. Si se han perdido y sabes que esta es nueva, añade --despite-gaps.
+error-post-fewer-copies = Esta ya es la entrada { $entry }, con menos copias. Para añadir copias, envíala como corrección de esa entrada.
+error-post-corrected = Esta ya es la entrada { $entry }, y la entrada { $by } la corrige, así que no se envió nada. Para recuperarla, envíala como corrección de la entrada { $by }.
+error-post-maybe-corrected = La entrada { $entry } figura como corregida por la entrada { $by }, que puede ser de otra noticia, así que no se envió nada. Si es la misma noticia, corrige la entrada { $by }. Si no, envía esta como corrección de la entrada { $own }.
+error-post-closed = El canal está cerrado. Crea uno nuevo.
+error-post-spoiled = Otra persona con el secreto del canal lo ha dejado inservible. Ciérralo y crea uno nuevo.
+error-post-newer = Lo último del canal lo escribió un Lanternshelf más reciente. Actualiza el programa.
+error-post-no-quorum = Responden muy pocos servidores de la red, así que no se envió nada. Inténtalo más tarde.
+error-post-unread = Las últimas entradas del canal no se pueden leer ahora. Inténtalo de nuevo.
+error-post-contended = Demasiados equipos están enviando a este canal, así que no se envió nada. Inténtalo de nuevo.
+error-post-full = Los servidores no tienen sitio para otro canal, o para más copias en este. Avisa a un custodio.
+error-post-unconfirmed = Los servidores no la confirmaron, pero aún puede aparecer. Envía lo mismo otra vez: nada se añade dos veces.
+error-post-story = No se puede leer la noticia: { $reason }
+error-bad-label = Una entrada se indica por su número, o como 2-9f03c1aa si dos lo comparten.
+error-no-feed-secret = Esto no es el secreto de un canal, que empieza por «shelfsecret1».
+error-feed-secret-damaged = El secreto del canal está dañado: un carácter es incorrecto o falta. Cópialo de nuevo.
+error-feed-secret-newer = El secreto del canal se creó con un Lanternshelf más reciente. Actualiza el programa.
+error-feed-name = El nombre de un canal debe tener algo visible, y 160 bytes como máximo.
+error-secret-in-feed-name = El nombre contiene uno de los secretos del propio Lanternshelf, y todos los lectores lo verían. Elige otro.
+error-feed-name-taken = Demasiados archivos tienen este nombre. Elige otra carpeta.
+error-feed-file-exists = { $path } ya existe, y se dejó como estaba. Elige otro nombre.
+error-feed-file-unwritten = No se puede escribir { $path }: { $reason }.
+error-bad-feed-file = No se puede usar { $path } como canal: { $reason }
+error-feed-is-no-file = No se puede usar { $path } como canal: no es un archivo.

@@ -226,6 +226,7 @@ verified-and-saved = 已验证并保存。
 published-every-block = 已发布。每个数据块都存放在三台服务器上。
 save-has-stalled = 正在等待网络
 time-left = 还需约 { $time }
+post-became-dearer = 另一台机器刚刚用更多副本发了帖。费用：比之前所说的多 { $amount }。
 
 ## pdf-find.js
 
@@ -307,6 +308,7 @@ unread-damaged = 已损坏
 unread-encrypted = 已加密
 how-to-remove-covered-text = 如果它应当保密，请用能真正删除内容的涂黑工具删掉它，或改为发布页面的图片。然后检查新文件。
 clean-copy-can-identify = 画面本身仍可能通过传感器噪点和编码方式暴露相机。其内容和声音也可能暴露地点或人物。
+video-will-stall = 视频会卡顿，因为读者访问的速率为 { $megabits } Mbit/s。请制作一个更小的，再清理它：{ $command }
 
 ## site/vault.js
 
@@ -863,6 +865,87 @@ article = 文章
 
 the-browser-has-too-little = 浏览器内存不足。请关闭其他标签页后重试。
 
+## marks.js
+
+mark-picture = 图片
+mark-background-picture = 背景图片
+mark-picture-or-object = 图片或对象
+mark-video = 视频
+mark-sound = 声音
+mark-recording = 音视频
+mark-object = 对象
+mark-shape = 形状
+mark-shapes-on-some-slides = 部分幻灯片上的形状
+mark-drawing = 绘图
+mark-diagram = 图示
+mark-control = 控件
+mark-unknown-symbol = 未知符号
+mark-unknown-number = 未知编号
+mark-hidden-row = 隐藏的行
+mark-hidden-column = 隐藏的列
+mark-hidden-by-its-format = 被格式隐藏
+mark-deleted = 已删除
+mark-inserted = 已插入
+mark-hidden = 隐藏
+mark-struck-out = 已划掉
+mark-hidden-by-its-colour = 被颜色隐藏
+mark-in-white = 白色文字
+mark-not-filled-in = 未填写
+mark-lines-joined-by-a-guess = 各行按推测连接
+mark-footnote = 脚注
+mark-endnote = 尾注
+mark-note = 注释
+mark-marked-note = 带记号的注释
+mark-speakers-note = 演讲者备注
+mark-comment = 批注
+mark-text-box = 文本框
+mark-header = 页眉
+mark-footer = 页脚
+mark-header-or-footer = 页眉或页脚
+mark-reading = 注音
+mark-copy = 副本
+mark-inner-file = 内嵌文件
+mark-slide = 幻灯片
+mark-chart-not-shown = 图表，未显示
+mark-object-not-shown = 对象，未显示
+mark-numbers-not-shown = 部分列表编号，未显示
+mark-another-version = 此邮件的另一版本
+mark-outside-the-parts = 邮件各部分之外
+header-from = 发件人
+header-sender = 代发人
+header-reply-to = 回复至
+header-to = 收件人
+header-cc = 抄送
+header-bcc = 密送
+header-date = 日期
+header-subject = 主题
+header-keywords = 关键词
+header-comments = 备注
+header-starts = 开头
+header-resent = { $header }（重发）
+label-text-box = 文本框
+label-header-or-footer = 页眉或页脚
+label-attached = 附件，仅在保存的文件中
+label-comment-on = { $cell } 的批注
+label-at = 位于 { $cell }
+
+## review-words.js
+
+doing-listing = 正在列出
+doing-reading = 正在读取
+doing-comparing = 正在比较
+doing-looking-for-secrets = 正在查找秘密
+doing-looking-for-old-keys = 正在查找旧密钥
+doing-indexing = 正在建立索引
+doing-sorting-the-index = 正在排序索引
+doing-pricing = 正在计算费用
+doing-checking = 正在检查
+skipped-excluded = 已排除
+skipped-hidden = 隐藏
+skipped-symbolic-link = 符号链接
+skipped-device = 管道、套接字或设备
+skipped-home = 客户端的主目录，内有其秘密
+
 ## reading/src/refusal.rs
 
 error-key-does-not-open = 密钥已损坏：它打不开所指的数据。请重新索取密钥。
@@ -935,6 +1018,29 @@ error-no-such-path = 本出版物中没有名为“{ $name }”的文件或文�
 error-too-large-to-read = “{ $name }”必须整个读取，而它超过 128 MiB。请保存后用其他程序打开。
 error-zip-encrypted = “{ $name }”需要密码。请整个保存 zip，再用其他程序打开。
 error-zip-mismatch = “{ $name }”已损坏：与 zip 中的校验和或大小不符。
+error-folder-newer = 此文件夹由更新版本的 Lanternshelf 生成。
+error-folder-malformed = 文件夹的文件列表格式有误。
+error-folder-false-count = 文件夹的文件列表中，数量或大小对不上。
+error-folder-bad-name = 文件夹中有名称为空、超过 255 字节，或可能指向文件夹之外。
+error-folder-collision = 文件夹中有两个名称冲突或顺序不对。
+error-folder-long-path = 文件夹中有路径超过 2,048 字节。
+error-folder-too-large = 文件夹的条目超过 1,000 万个，或名称总量超过 512 MiB。
+error-bad-folder = 无法保存或列出此文件夹，请告知发布者：{ $reason }
+error-output = 无法保存文件：{ $reason }。
+error-zip-false-count = 已拒绝此 zip：它声称有 { $said } 个条目，实际有 { $found } 个。
+error-zip-bad-name = 已拒绝此 zip：名称“{ $name }”为空、过长或指向 zip 之外。
+error-zip-duplicate = 已拒绝此 zip：其中有两个名为“{ $name }”的条目。
+error-zip-bomb = 已作为 zip 炸弹拒绝：{ $packed } 字节会解压成 { $size } 字节。
+error-zip-method = “{ $name }”用方法 { $method } 压缩，这里无法解压。请整个保存 zip，再用其他程序打开。
+error-inexact-attachment = 无法准确取出此附件：{ $reason }请改为保存整封邮件。
+error-inexact-message = 无法准确取出：{ $reason }请改为保存整个邮箱文件。
+error-mail-cut = 邮件在其中间被截断。
+error-mail-encoding = 其编码已损坏。
+error-mail-unknown-encoding = 其编码类型未知。
+error-mail-headers = 其标头已损坏。
+error-mail-piece = 邮件中只有它的一部分，或只注明了它的位置。
+error-mailbox-bounds = 无法确定这封邮件的起止位置。
+error-mailbox-quoting = 无法确定邮箱是否在“From”前加了“>”。
 
 ## reading/src
 
@@ -948,6 +1054,8 @@ error-no-article-file = 这不是文章可以使用的图片或样式表。
 error-none-followed = 未关注任何频道。第 { $place } 个地址（共 { $count } 个）：{ $reason }
 error-shorter-than-listed = 出版物比其文件列表所说的要短。
 error-summary-outdated = 此摘要已过时。请重新选择文件。
+warning-renamed = { $name } 存为 { $saved }
+warning-more-renamed = 另有 { $count } 个
 
 ## web/src
 
@@ -997,7 +1105,7 @@ warning-no-path = 离线：你的网络连接正常，守卫服务器也有响�
 warning-tab-unanswered = 离线：网络中的服务器都没有响应。如果其他网站正常，Lanternshelf 可能在这里被封锁了：请使用网桥。否则请稍后再试，或获取本页面的较新副本。
 warning-guards-gone = 离线：你网络文件中的守卫服务器已消失或改变，或者有什么在拒绝与它们的连接。请稍后再试，或获取更新的网络文件。网桥、代理或新的主目录也能让客户端得到其他守卫服务器。
 warning-other-version = 离线：网络中的服务器运行的是另一个版本的 Lanternshelf，本版本无法与之通信。如果它们正在升级，请稍后再试，或获取它们的版本。
-warning-obstructed = 离线：{ $obstacles }。
+warning-obstructed = 离线：{ $obstacles }
 warning-no-bridge-answers = 离线：网桥都没有响应。如果你的网络连接正常，它们可能在这里被封锁了，请获取其他网桥。
 warning-proxy-unanswered = 离线：通过代理连不上任何守卫服务器。请检查代理是否正常；如果正常，请获取更新的网络文件。
 warning-no-guard-answers = 离线：守卫服务器都没有响应。如果你的网络连接正常，可能是网络在这里被封锁了（请使用网桥或 Tor 之类的代理），或者你的网络文件太旧。如果此客户端自己的守卫服务器全部停机，网桥、代理或新的主目录能让它得到其他的。
@@ -1007,3 +1115,158 @@ warning-lane-offer = { $lane } 通道（需要{ $needs }）
 warning-two-slower-lanes = 请停止客户端，改用 { $first }或 { $second }启动，或使用更快的网络连接。
 warning-slower-lane = 请停止客户端，改用 { $offer }启动，或使用更快的网络连接。
 warning-no-slower-lane = 没有要求更低的通道了，请使用更快的网络连接。
+
+## net/src/obstacle.rs
+
+warning-website-unreachable = 无法连上一台守卫服务器的网站。
+warning-website-misleads = 一台守卫服务器的网站有响应，但没有通向该服务器。
+warning-no-https = 有守卫服务器或网桥没有公开的 HTTPS 地址。
+warning-bridge-unreachable = 无法连上位于 { $site } 的网桥。
+warning-bridge-fails = 无法连上位于 { $site } 的网桥：{ $reason }。
+warning-bridge-silent = 位于 { $site } 的网桥没有响应。
+warning-bridge-misleads = 位于 { $site } 的网桥有响应，但没有通向它的守卫服务器。
+warning-no-ipv4 = 这台电脑没有通往 IPv4 地址的路由，直接或经 NAT64 都不行。
+
+## web/src/notices/saving.rs
+
+error-save-exists = { $path } 已存在。请移走它，或用别的名称保存。
+error-save-bad-name = 此磁盘不允许使用名称 { $path }。请用别的名称保存。
+error-save-no-such-entry = 文件夹中没有这个文件或子文件夹。请查看其文件列表。
+error-save-deleted = { $path } 已收到的部分被删除或移走了。请重新获取。
+error-save-in-use = 它已在获取到同一位置。请等待完成，或将其停止。
+error-save-too-large = 无法保存 { $path }：此磁盘不支持这么大的文件。请保存到其他磁盘。
+error-save-silent-disk = 无法保存 { $path }：所在磁盘没有响应。请重新接上，或保存到其他磁盘。
+error-save-disk-full = 磁盘已满：无法保存 { $path }：{ $reason }。请腾出空间，或保存到其他磁盘。
+error-save-disk = 无法保存 { $path }：{ $reason }。请保存到你有写入权限的文件夹。
+error-folder-unsaved = 无法保存此文件夹，请告知发布者：{ $reason }
+error-zip-part-unsaved = zip 的这一部分无法保存为文件夹：{ $reason }请逐个保存其中的文件。
+error-kept-garbled-passphrase = 口令中有些字符在传递中丢失了。请手动输入，或以 UTF-8 提供。
+error-kept-newer = 这些关注由更新版本的 Lanternshelf 保留。请更新程序。
+error-kept-too-large = 保留的报道最多可占 1 GiB。
+error-kept-follows-file = 无法使用保留关注的文件：{ $reason }。
+error-kept-stories-file = 无法使用保留报道的文件 kept-stories：{ $reason }。
+error-kept-unsaved = 除非之后保存成功，否则这只在客户端停止前有效：{ $reason }。
+
+## client/src/wallet
+
+pass-nothing-drawn = 本期尚未领取
+pass-left = { $total } 中还剩 { $left }，有效至 { $date }
+pass-left-at-most = { $total } 中最多还剩 { $left }，有效至 { $date }
+pass-coming = { $left }，其中 { $amount } 仍在领取中
+pass-held = { $left }。另有 { $amount } 留给未完成的发布
+pass-cost = 费用：{ $due } 额度。
+pass-cost-leaves = 费用：{ $due } 额度，之后剩余 { $left }。
+pass-cost-paid = { $cost }其余 { $paid } 已由之前的尝试支付。
+pass-cannot-pay = 无法支付：{ $reason }
+pass-take-care = 请注意：{ $reason }
+pass-clock-hours-ahead = 这台电脑的时钟比管理人的快 { $count } 小时。请设置日期和时间。
+pass-clock-days-ahead = 这台电脑的时钟比管理人的快 { $count } 天。请设置日期和时间。
+pass-some-stands-out = 额度中的 { $amount } 会引人注意：有一位管理人没有为它签名。服务器可能看出用它付费的内容出自同一发布者。客户端会在十分钟内再次请求；如果一直如此，请告知管理人。
+pass-spending-stands-out = 将花费的额度中有 { $amount } 会引人注意：有一位管理人没有为它签名。服务器可能看出用它付费的内容出自同一发布者。客户端会在十分钟内再次请求；如果一直如此，请告知管理人。
+pass-stands-out = 所需的额度会引人注意：有一位管理人没有为它签名。服务器可能看出用它付费的内容出自同一发布者。客户端会在十分钟内再次请求；如果一直如此，请告知管理人。届时请重试。若仍要花费，请重新开始并同意警告，或加上 --stand-out。
+pass-needed-by-others = 正在进行的其他发布需要剩余的额度。
+pass-still-drawing = 通行证的额度仍在领取中，或被其他发布占用。请让客户端继续运行，稍后重试。
+pass-wait-or-ask = 请等待额度更新，或请管理人提高额度后再刷新。通行证的编号是 { $id }。
+pass-too-little = 通行证的额度还剩 { $left }，而这需要 { $cost }。{ $reason }
+pass-too-little-unheld = 通行证的额度还剩 { $left }，而这需要 { $cost }。另有 { $held } 用在了未完成的发布上。{ $reason }
+pass-rest-not-granted = 接受此通行证的现任管理人太少，无法再签发 { $amount } 额度。请询问管理人。
+pass-not-granted = 管理人没有给此通行证任何额度：它已被停用，或接受它的人太少。请询问管理人。
+pass-rest-unanswered = 响应的管理人太少，无法再领取 { $amount } 额度。请让客户端继续运行：它会在十分钟内重试。
+pass-unanswered = 响应的管理人太少，无法领取通行证的额度。请让客户端继续运行：它会在十分钟内重试。
+pass-wrong-date = 这台电脑的日期远超管理人名单的日期，所以无法领取额度。请设置日期；如果日期无误，就是响应的管理人太少。
+pass-unsaved = 额度无法保存到客户端的主目录，所以既不领取也不花费。请腾出磁盘空间，并检查是否可写。
+pass-spent-by-a-copy = 此主目录的一个副本已花掉至少 { $amount } 额度，从备份恢复主目录时会出现这种情况。如果没有恢复过，请告知管理人。
+pass-drawn-elsewhere = 使用同一通行证的另一个主目录领走了 { $amount } 额度。如果不是你，请告知管理人；如果是你，请为每个主目录各申请一张。
+pass-tokens-refused = 服务器一直拒绝通行证的令牌，这台电脑的日期或管理人名单可能已过时。请检查日期，让客户端继续运行，稍后重试。
+pass-tokens-unchecked = 没有服务器说明通行证的令牌是否仍然有效，所以没有继续花费。请检查网络连接，稍后重试。
+pass-tokens-unsaved = 无法把通行证的令牌保存到客户端的主目录，请在那里腾出空间：{ $reason }。
+
+## web/src/notices/publishing.rs
+
+error-ask-for-a-pass = 发布需要通行证。请向管理人索取。
+error-bad-base = 无法使用之前的版本：{ $reason }
+error-neither-file-nor-folder = 这既不是文件也不是文件夹。请另选一个。
+error-publish-no-pass = 发布需要通行证。请用 --pass FILE 启动客户端。
+error-publish-pass-refused = 网络拒绝了通行证：它已作废或无法识别。请向管理人索取新的。
+error-publish-no-witnesses = 响应的服务器太少，无法核验通行证的令牌。请稍后重试。
+error-publish-network-full = 网络已满：服务器没有空间存放它。请告知管理人。已上传的部分已付费，只有再次发布同一文件时才能抵用。
+error-publish-room-taken = 网络繁忙：它几乎已满，剩余空间被其他发布占用。请一分钟后重试：文件已上传的部分不会再次收费。
+error-publish-reclaimed = 部分上传内容已丢失，因为网络空间不足或刚失去许多服务器。请重新发布。
+error-publish-busy = 网络繁忙：60 秒内没有接收任何数据。请稍后重试。
+error-publish-unreachable = 网络没有响应：能连上的服务器太少。请稍后重试。
+error-publish-unseeded = 网络没有提供可与文件混合的已存数据。请让管理人填入初始数据。
+error-publish-one-courier = 网络中只有一台信使服务器在运行，而发布时不被标记需要两台。请告知管理人，或稍后重试。
+error-publish-few-receipts = 给出回执的服务器太少，所以文件没有保存。请稍后重试：文件已上传的部分不会再次收费。
+error-publish-old-servers = 网络的服务器运行的是旧版本，无法核实文件已保存。请让管理人升级它们：文件已上传的部分不会再次收费。
+error-under-way = 它已在发布中。请等待结束，或取消它。
+error-publish-cost-rose = 没有发布任何内容，因为费用上涨了：之前的尝试在此期间已完成或被忘掉。请重新发布以获得新的摘要。
+error-publish-other-content = 之前的尝试发送了别的内容，这次无法接着用。请重新发布。
+error-publish-too-large = 一份出版物最多 4 TiB。请分成较小的部分发布。
+error-publish-base-lost = 之前版本的一部分已不在网络上。请不带基础版发布。
+error-publish-long-name = 名称超过 1024 字节。请重命名。
+error-publish-unread = 无法读取要发布的内容：{ $reason }。
+error-publish-no-record = 无法保存用于继续发布的记录：{ $reason }。
+error-stopped-part-way = { $reason }已为它花费至少 { $amount } 额度。只要已上传的部分没有变化，重试只需支付其余部分。
+error-source-unreadable = 无法读取 { $path }：{ $reason }。请检查路径及其权限。
+error-source-changed = { $path } 在选定后发生了变化，所以没有密钥。请定稿后重新发布。
+error-source-removed = { $path } 在选定后被移走或删除，所以没有密钥。请从新位置发布，或不要它。
+error-source-secret = { $path } 含有 Lanternshelf 自己的秘密，这类内容绝不发布。请排除它。
+error-source-unsearched = 未能把 { $path } 查到末尾以寻找 Lanternshelf 自己的秘密，所以没有密钥。其中可能有损坏的压缩包：请解压后发布其内容。或者重试；如果这是管道，请改用文件。
+error-source-home = { $path } 是客户端的主目录，其中的秘密可能暴露你的身份。请另选文件夹。
+error-source-holds-key = { $path } 中有密钥。旧版的密钥能打开你删除或修改过的全部内容，所以请排除它。如果它属于别的报道，请在发布时用 --allow-keys-in 加上此文件的路径（管道则用 '*'）。
+error-source-folder = 无法发布 { $path }：{ $reason }请分成较小的部分发布。
+error-bad-pattern = 无法使用某个排除模式：{ $reason }。
+error-long-patterns = 模式太多或太长。请减少数量，用 `*` 代替不同之处。
+error-pattern-inside = 模式“{ $pattern }”无法排除 { $path } 内部的内容，它要么整个发布，要么完全不发布。请从中删除该内容，或整个排除它，或只给出你要指的路径。
+error-pattern-unlisted = 模式“{ $pattern }”无法排除 { $path } 内可能存在的内容，它本身是或含有无法列出内容的压缩包。请解压或排除它。若要整个发送，请把模式写成“{ $whole }”。
+error-source-no-editions = 只有文件夹才能作为另一个的新版。请不带基础版发布。
+error-source-unindexed = 无法在 { $path } 中建立搜索索引：{ $reason }。请腾出空间，或不带索引发布。
+error-not-cleaned = { $path } 未清理：{ $reason }。
+error-none-cleaned = { $path } 中没有可以清理的文件。
+error-clean-other-format = 它不是 JPEG、PNG、WebP、HEIC、MP4 或 MOV
+error-clean-damaged = 它已损坏或不完整
+error-clean-too-large = 它的某一部分太大
+error-clean-unlisted = 它用“{ $name }”编码，其中可能含有细节信息。请先转换，再清理结果
+error-clean-layout = 它的结构不寻常。请先转换，再清理结果
+error-clean-broke-off = 读取中断了
+error-clean-still-holds = 其副本仍会含有：{ $left }
+error-clean-changed = 它在读取时发生了变化
+error-clean-not-a-file = 它是链接或特殊文件
+
+## web/src/notices/posting.rs
+
+error-post-title = 标题必须有可见内容，且不超过 1000 字节。
+error-post-secret-in-title = 标题含有 Lanternshelf 自己的秘密，这类内容绝不发出。请换一个。
+error-post-copies = 一篇报道可以有 1 到 24 个副本。
+error-post-no-such-entry = 在有响应的服务器上，频道没有第 { $entry } 号帖子。如果它曾得到确认，请稍后再试。
+error-post-shared-number = 有多条帖子是这个编号，所以没有发出。请说明要更正哪一条：{ $choices }。预览会显示所选帖子的标题。
+error-post-choice = { $entry }
+error-post-choice-correction = { $entry }（{ $old } 的更正）
+error-post-either = { $first }，或 { $second }
+error-post-outdated = 第 { $entry } 号帖子已被更正，所以没有发出。这篇报道的最新版本是第 { $newest } 号。要修改它，请发一条对第 { $newest } 号的更正。
+error-post-tangled = 这已经是第 { $entry } 号帖子，但频道的分支太多，无法确认。下一条新帖会把它们合并。
+error-post-contested = 这已经是第 { $entry } 号帖子，但另一条也是这个编号，得到确认的可能是那一条，所以没有发出。如果这条从未显示过编号，请把它作为第 { $entry } 号的更正发出。
+error-post-gap = 频道中第 { $entry } 号及之前的一些帖子暂时无法读取，所以没有发出：这条可能与某条重复，或撤销某次更正。请稍后重试。如果它们已丢失，而你确定这条是新的，请加上 --despite-gaps。
+error-post-fewer-copies = 这已经是第 { $entry } 号帖子，只是副本较少。要增加副本，请把它作为该帖的更正发出。
+error-post-corrected = 这已经是第 { $entry } 号帖子，且已被第 { $by } 号更正，所以没有发出。要恢复它，请把它作为第 { $by } 号的更正发出。
+error-post-maybe-corrected = 第 { $entry } 号帖子显示为已被第 { $by } 号更正，而后者可能属于另一篇报道，所以没有发出。如果是同一篇，请更正第 { $by } 号；否则请把这条作为第 { $own } 号的更正发出。
+error-post-closed = 频道已关闭。请新建一个。
+error-post-spoiled = 另一个持有频道秘密的人使它无法使用了。请关闭它并新建一个。
+error-post-newer = 此频道最后由更新版本的 Lanternshelf 写入。请更新程序。
+error-post-no-quorum = 网络中响应的服务器太少，所以没有发出。请稍后重试。
+error-post-unread = 频道的最新帖子暂时无法读取。请重试。
+error-post-contended = 向此频道发帖的机器太多，所以没有发出。请重试。
+error-post-full = 服务器没有空间容纳新频道或此频道的更多副本。请告知管理人。
+error-post-unconfirmed = 服务器没有确认，但它仍可能出现。请原样再发一次，不会重复添加。
+error-post-story = 无法读取这篇报道：{ $reason }
+error-bad-label = 帖子用编号指定；如果两条编号相同，则写成 2-9f03c1aa 这样。
+error-no-feed-secret = 这不是频道的秘密，它应以“shelfsecret1”开头。
+error-feed-secret-damaged = 频道的秘密已损坏：有字符错误或缺失。请重新复制。
+error-feed-secret-newer = 频道的秘密由更新版本的 Lanternshelf 生成。请更新程序。
+error-feed-name = 频道名称必须有可见内容，且不超过 160 字节。
+error-secret-in-feed-name = 名称含有 Lanternshelf 自己的秘密，所有读者都会看到。请换一个。
+error-feed-name-taken = 同名文件太多。请另选文件夹。
+error-feed-file-exists = { $path } 已存在，未作改动。请换一个名称。
+error-feed-file-unwritten = 无法写入 { $path }：{ $reason }。
+error-bad-feed-file = 无法把 { $path } 用作频道：{ $reason }
+error-feed-is-no-file = 无法把 { $path } 用作频道：它不是文件。

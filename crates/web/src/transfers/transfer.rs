@@ -12,6 +12,7 @@ use shelf_client::status::Notice;
 use shelf_client::{
     Progress, Ticket,
     feeds::{Post, Posted, Surcharge},
+    wallet::Amount,
 };
 use shelf_format::{
     FileKey,
@@ -95,7 +96,7 @@ pub enum Phase {
     },
     Saved {
         /// A line for each name that the disk could not take.
-        renamed: Vec<String>,
+        renamed: Vec<Notice>,
     },
     Published {
         key: FileKey,
@@ -170,7 +171,7 @@ impl Transfer {
             let mut outage = None;
             let phase = outcome.unwrap_or_else(|error| {
                 let is_outdated = error.downcast_ref().is_some_and(Error::is_outdated);
-                let Refusal { cause, notice } = site.room.refusal(error);
+                let Refusal { cause, notice } = site.explain(error);
                 outage = (is_save && cause == Cause::Outage).then(|| notice.clone());
                 Phase::Failed { is_outdated, notice }
             });
@@ -216,7 +217,7 @@ impl Transfer {
             "moved": shown(self.progress.done().saturating_sub(self.progress.reused())) as u64,
         });
         if let Job::Post { surcharge, .. } = &self.job {
-            view["surcharge"] = json!(surcharge.lock().map(|it| it.to_string()));
+            view["surcharge"] = json!(surcharge.lock().map(|it| Amount(it.0).to_string()));
         }
         view["phase"] = json!(match &self.phase {
             Phase::Running { .. } if self.progress.sealing() => "sealing",
@@ -278,8 +279,9 @@ impl Job {
                 if saved.as_encoded_bytes() != name {
                     renamed.insert(0, Renamed { published: name, saved: saved.into() });
                 }
-                let lines = renamed.iter().map(Renamed::to_string).collect();
-                Ok(Phase::Saved { renamed: shelf_reading::shortened(lines) })
+                let names = |it: &Renamed| (printable(&it.published), printable_path(&it.saved));
+                let renamed = shelf_reading::renaming_notices(renamed.iter().map(names).collect());
+                Ok(Phase::Saved { renamed })
             }
             Self::Publish { source, stand_out, .. } => {
                 let (ticket, client) = (source.ticket(), site.service.client());

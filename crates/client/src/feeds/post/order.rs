@@ -44,7 +44,6 @@ pub struct Preview {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Surcharge(pub u32);
 
-/// The words that the command and the page both use.
 impl fmt::Display for Surcharge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let amount = Amount(self.0);

@@ -10,7 +10,10 @@ use super::{
     tickets::Ticket,
     work::LOCK_PATIENCE,
 };
-use crate::wallet::{Amount, Purpose, Wallet};
+use crate::{
+    status::Notice,
+    wallet::{Amount, Purpose, Wallet},
+};
 
 /// All that one action will pay for: a file, or a post with its copies, pages and room.
 #[derive(Clone, Default)]
@@ -35,6 +38,9 @@ pub struct Cost {
     pub shortfall: Option<String>,
     /// What the reporter should weigh before these tokens are spent.
     pub caution: Option<String>,
+    /// The shortfall or else the caution, with its code. Only the client's own page needs it.
+    #[serde(skip)]
+    remark: Option<Notice>,
 }
 
 impl Plan {
@@ -83,16 +89,21 @@ impl Publisher {
                     |part: &Part| if let Part::Stripes(count, ..) = part { *count } else { 1 };
                 let due = plan.0.iter().map(whole).fold(0, u32::saturating_add);
                 let left = Some(wallet.left_beside_others(&wallet.balance()));
-                let shortfall = Some(PublishError::UnderWay.to_string());
-                return Ok(Cost { due, paid: 0, left, shortfall, caution: None });
+                let why = Notice::new("error-under-way", PublishError::UnderWay.to_string());
+                return Ok(Cost { left, ..Cost::without_client(due) }.falling_short(why));
             }
         }
         let Reckoning { due, paid, purposes } = self.reckon(wallet, plan).await?;
         let balance = wallet.appraise(due, &purposes).await;
-        let shortfall = wallet.shortfall_of(due, balance).map(|why| why.to_string());
-        let left = wallet.left_beside_others(&balance);
-        let caution = balance.caution(due).filter(|_| shortfall.is_none());
-        Ok(Cost { due, paid, left: Some(left), shortfall, caution })
+        let shortfall = wallet.shortfall_of(due, balance);
+        let left = Some(wallet.left_beside_others(&balance));
+        let cost = Cost { paid, left, ..Cost::without_client(due) };
+        Ok(match shortfall {
+            Some(why) => cost.falling_short(why.notice()),
+            None => {
+                Cost { caution: balance.caution(due), remark: balance.caution_notice(due), ..cost }
+            }
+        })
     }
 
     pub(super) async fn reckon(
@@ -122,7 +133,11 @@ impl Publisher {
 impl Cost {
     /// The cost of this many stripes, when no client is running to say what is paid or left.
     pub fn without_client(stripes: u32) -> Self {
-        Self { due: stripes, paid: 0, left: None, shortfall: None, caution: None }
+        Self { due: stripes, paid: 0, left: None, shortfall: None, caution: None, remark: None }
+    }
+
+    fn falling_short(self, why: Notice) -> Self {
+        Self { shortfall: Some(why.text.clone()), remark: Some(why), ..self }
     }
 
     pub fn due_bytes(&self) -> u64 {
@@ -143,20 +158,44 @@ impl Cost {
     pub fn fits(&self) -> bool {
         self.shortfall.is_none()
     }
+
+    /// The [caution](Self::caution), with its code.
+    pub fn caution_notice(&self) -> Option<Notice> {
+        self.caution.as_deref().map(|text| self.remark_of(text))
+    }
+
+    /// The words that the commands and the page all use.
+    pub fn notice(&self) -> Notice {
+        let (due, paid) = (Amount(self.due), Amount(self.paid));
+        let text = format!("Cost: {due} of the allowance");
+        let leaves = self.left.and_then(|left| left.checked_sub(self.due)).filter(|_| self.fits());
+        let mut notice = match leaves.map(Amount) {
+            Some(left) => Notice::new("pass-cost-leaves", format!("{text}, which leaves {left}."))
+                .with("left", left),
+            None => Notice::new("pass-cost", format!("{text}.")),
+        }
+        .with("due", due);
+        if self.paid > 0 {
+            let text = format!("{notice} An earlier try has paid the other {paid}.");
+            notice = Notice::new("pass-cost-paid", text).with("cost", notice).with("paid", paid);
+        }
+        let (code, label, why) = match (&self.shortfall, &self.caution) {
+            (Some(why), _) => ("pass-cannot-pay", "It cannot be paid", why),
+            (None, Some(why)) => ("pass-take-care", "Take care", why),
+            (None, None) => return notice,
+        };
+        let remark = Notice::new(code, format!("{label}: {why}."));
+        notice.above(remark.with("reason", self.remark_of(why)))
+    }
+
+    /// A cost that has come from another process has only the `text`.
+    fn remark_of(&self, text: &str) -> Notice {
+        self.remark.clone().unwrap_or_else(|| Notice::uncoded(text))
+    }
 }
 
-/// The words that the commands and the page all use.
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Cost: {} of the allowance", Amount(self.due))?;
-        match self.left.and_then(|left| left.checked_sub(self.due)).filter(|_| self.fits()) {
-            Some(leaves) => write!(f, ", which leaves {}.", Amount(leaves))?,
-            None => write!(f, ".")?,
-        }
-        if self.paid > 0 {
-            write!(f, " An earlier try has paid the other {}.", Amount(self.paid))?;
-        }
-        self.shortfall.iter().try_for_each(|why| write!(f, "\nIt cannot be paid: {why}."))?;
-        self.caution.iter().try_for_each(|caution| write!(f, "\nTake care: {caution}."))
+        self.notice().fmt(f)
     }
 }
