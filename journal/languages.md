@@ -32,8 +32,27 @@ LZMA packed four catalogues to 66 kB against gzip's 88, but its unpacker is WebA
 - A plain menu took a whole row of a phone's first screen. It is now a globe.
 - WebKitGTK's window cannot be 390 pixels wide, so the fit is checked only in Chromium and Firefox.
 
+## The rest of the texts
+
+At first the words about passes and costs, the review, most of the SDK's errors and a preview's markers stayed in English. They took 242 more messages.
+
+**The program's errors** get their codes in `web/src/notices`, by a `match` on each type. Comparing words, as the site does, cannot give an argument, and misses a new variant in silence. A `match` does not build until the variant has a code or is said to have none. A test fills each English message in, and compares it with what the commands print. The wallet, the allowance and a cost make a `Notice` and print its text, so their branches are written once.
+
+A third way was weighed and not built: the page could match the client's English against the English catalogue, as patterns. It needs no Rust, but a file's name could then choose where a message splits.
+
+**Markers** are written inside a document's text by the confined parsers, and the commands print the same text. Sending them apart would have changed every parser, the search's snippets and the worker's protocol. So `marks.js` finds them by their English words, and replaces only those words. An author could always type a marker, and now that text is translated too. The original stays as a tooltip, and plain text and CSV files are left alone. A preview translates 20,000 at most, since each is an element.
+
+**Size.** The site had taken every message that starts with `error-` or `warning-`. Now it takes only those whose code is in its client's WebAssembly, and none about passes.
+
+| Bytes | Before | After |
+|---|---|---|
+| The script and six catalogues, packed | 127,533 | 133,079 |
+| The client, packed | 1,043,345 | 1,046,885 |
+
+That is 9 kB on a first download of 1.46 MB, which was not measured again with 3,000 servers.
+
 ## What is left
 
-No person has read a translation. Chinese is in simplified characters only, and was not seen on a screen, for want of a font. The client's words about passes, costs and skipped files, the steps of a review, a fast video's advice, most of the SDK's errors and the marks in a document's text are still English. So is the local page's line for a browser without scripts.
+No person has read a translation. Chinese is in simplified characters only, and was not seen on a screen, for want of a font. [The manual](../docs/reference/languages.md#still-in-english) lists what is still English. A few errors name a command's flag where the page has a control instead.
 
-Seven planted faults were each caught: a missing, an unused and a malformed message, a plural that the language lacks, bare text in HTML and in a script, and a wrong argument.
+Seven planted faults were each caught: a missing, an unused and a malformed message, a plural that the language lacks, bare text in HTML and in a script, and a wrong argument. So were seven more in Rust: two new markers, a label, a step, a reason to skip, a reworded error and a new code.

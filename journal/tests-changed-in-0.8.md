@@ -292,3 +292,7 @@ The history judge compared twins second by second there, and raised false alarms
 | Exact pins in the controller, the ramp, the page, the end-to-end test, the history's judge and the observer | The old rates and times | The new ones |
 
 `b832_…` and `slow_start_holds_back_no_cell…` failed too. They are unchanged, and the code was fixed.
+
+### The lines about renamed files
+
+A save now gives each as a `Notice`, so that the page can translate it. The test in `reading/tests/calls/fetching.rs` compares the notices' texts with the same words as before.
