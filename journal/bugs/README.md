@@ -678,6 +678,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3801](b3801-one-batch-breaks-r7-on-amble.md): on `amble`, one batch breaks R7
 - [B3820](b3820-a-newer-network-file-redirects-links.md): a stranger's network file can lead links to the stranger's site
 - [B3821](b3821-a-busy-repair-stops-the-timetable.md): a repair that stays busy stops the timetable of spare copies
+- [B3960](b3960-a-document-takes-the-pages-direction.md): a document with a table took the page's direction
 - [B3822](b3822-holders-on-0-7-miss-a-report-of-loss.md): holders on 0.7 miss a wiped holder's report
 - [B3640](b3640-a-freeze-during-a-notice.md): a freeze during a step's notice costs a visit ten seconds
 - [B3920](b3920-missed-ticks-lower-a-visit.md): a guard's missed ticks lowered a visit for good

@@ -53,6 +53,10 @@ def the_marks_of_a_preview_follow_the_language(desk: Desk) -> None:
     choose(tab, "fa")
     tab.shows("#viewer pre", f"[{words('fa', 'mark-deleted')}: The minister]")
     tab.shows("#viewer pre", f"Orlov[{words('fa', 'mark-footnote')} 1]")
+    # The document keeps its own direction (B3960).
+    place = "(it) => [it.textContent, it.getBoundingClientRect().left]"
+    left = dict(tab.value(f"{every('#viewer td')}.map({place})"))
+    assert left["Name"] < left["Paid"] < left["Owed"]
     tab.check_fit()
     choose(tab, "en")
 

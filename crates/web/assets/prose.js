@@ -10,7 +10,7 @@ const [DEPTH_MAX, CELLS_MAX] = [32, 50_000];
 /** Gives nodes, with a mark on the text `sought`. */
 export function prose(text, sought, draw = marker()) {
   if (!text.includes(TABLE)) return draw(text, sought);
-  const root = make("div");
+  const root = make("div", { dir: "auto" });
   /** The root, and the last cell of each open table. */
   const open = [root];
   let [cells, covered, undrawn] = [0, [], 0];
