@@ -296,3 +296,7 @@ The history judge compared twins second by second there, and raised false alarms
 ### The lines about renamed files
 
 A save now gives each as a `Notice`, so that the page can translate it. The test in `reading/tests/calls/fetching.rs` compares the notices' texts with the same words as before.
+
+### Waiting for a held link
+
+`open_held` threw if it looked before the site's script had put its notice on the page, as happened once in Firefox on a loaded machine. It now goes on waiting for the same condition.

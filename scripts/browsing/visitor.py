@@ -129,7 +129,8 @@ def resume_lane_if_asked(tab: Tab) -> None:
 
 def open_held(tab: Tab) -> None:
     """Spares a link its wait. That may end by itself first, so no pointer aims at the button."""
-    tab.until(f"!{query('#held')}.hidden || !{query('#item')}.hidden")
+    # The page has no such notice until its script has run.
+    tab.until(f"{query('#held')}?.hidden === false || !{query('#item')}.hidden")
     tab.value(f"{query('#open-held')}.click()")
 
 
