@@ -300,3 +300,9 @@ A save now gives each as a `Notice`, so that the page can translate it. The test
 ### Waiting for a held link
 
 `open_held` threw if it looked before the site's script had put its notice on the page, as happened once in Firefox on a loaded machine. It now goes on waiting for the same condition.
+
+### Spare copies (B3802, B3821)
+
+- `raids::aimed::b1804_…` allowed one block in twenty to lack its second spare copy. It now allows none, and does not count a copy on one of the block's holders.
+- `raids::timetable::b3821_…` now also asserts, each second until its last check, that the givers' repair is busy.
+- The ledger's unit tests expect the same evictions, and now their rounds too.

@@ -682,7 +682,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3822](b3822-holders-on-0-7-miss-a-report-of-loss.md): holders on 0.7 miss a wiped holder's report
 - [B3640](b3640-a-freeze-during-a-notice.md): a freeze during a step's notice costs a visit ten seconds
 - [B3920](b3920-missed-ticks-lower-a-visit.md): a guard's missed ticks lowered a visit for good
-- [B3802](b3802-some-blocks-are-a-spare-copy-short.md): some blocks are a spare copy short, with no fault (open)
+- [B3802](b3802-some-blocks-are-a-spare-copy-short.md): some blocks are a spare copy short, with no fault (fixed in part)
 - [B3552](b3552-a-guard-fails-during-a-notice.md): a test of a failed guard had been moved away from a step
 - [B3620 to B3622](b3620-late-answers-were-thrown-away.md): a slow read was asked again too late, and its first answer thrown away
 - [B3460](b3460-repair-on-a-real-plan.md): P4 is not shown at a real plan's ratio of port to steady rate (open)

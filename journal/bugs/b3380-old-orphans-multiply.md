@@ -31,3 +31,6 @@ Givers had long been three rounds ahead, so copies came at the timetable's pace 
 Exact mending would cost only what was lost, and needs [the keepers' tags](../spare-copies-by-timetable.md#after-a-loss), which are not built.
 
 **What it risks.** With those counts, a raider who takes a column's holders and each keeper with a chance of 21% kills it with 5.0%. With the two sure copies of a full fleet it is 4.4% (calculated).
+
+**In 0.8, then.** Tried: waiting for repair before a round, which changed nothing here. Only calculated: a faster timetable, which no plan pays for, and copies that last four rounds.
+Not built: the keepers' tags, which need secret shares at the stewards and a new field on every giver's disk. [B3802's fix](b3802-some-blocks-are-a-spare-copy-short.md) removes shared keepers, but not this cause.

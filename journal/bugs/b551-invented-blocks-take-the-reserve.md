@@ -73,3 +73,9 @@ By reasoning, not by a trial. An invented block's third copy and a real one's lo
 But a tenth's repair takes a holder from 72% to 85%, and most of that is third copies. They would stay missing, which breaks P4 with no attacker. Any smaller line leaves the test failing, and no saved block is short in it today.
 
 So what is left loses no block. It is room: a flood can take 6 of the 40 slots in a fleet that 0.7 filled, and can use up the room for publishes after restarts. The second has a fix, which is an order by which stewards forgive an operator. It is not built.
+
+## The renewed budget in 0.8
+
+Tried: recalling the whole budget after a restart (9787aad0), which left 154 real blocks short, since a restart is the only way to let an honest operator's last copies in.
+Not tried: the order that forgives an operator. It needs a new signed entry in the roster, which stewards on 0.7 must pass on during an upgrade, a command, and holders that clear an account once for each such order.
+The full recall must not land before it, since that would trade room for real blocks. The roster's format was already settled for this release, so both are left out.

@@ -82,3 +82,6 @@ What would work is evidence that the raider can neither forge nor erase:
 | A third of the holders keep a filter of all stripes' names | 140 MB each at full size, and every seal is told to 667 servers. The filter must be rebuilt after a wipe, and defended against invented names |
 
 A half measure is that a client insists once another stripe of the same stack has come. A small file then takes 198 servers to hide, not 66, which is still within a tenth of 3,000.
+
+**In 0.8, then.** Tried: a ration of searches for wholly denied stripes, which made-up keys use up. Only calculated: the proof of the seal, the filter of names, keepers that check their own copies, and the half measure.
+The proof changes keys and indexes and covers no old file. The filter is a new store that must itself outlast wipes and invented names. The half measure lets anyone who has one real stripe's name start a search for a made-up one. None was built, and `known_bug_b684_…` still shows the fault.

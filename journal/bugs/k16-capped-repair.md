@@ -112,3 +112,24 @@ All ran beside other work on 24 cores. Every fetch was exact.
 **What failed.** The last row (ca875f18, removed in 3440643e) should have ended nearly all loans. Holders still lent 17 to 20 KB/s, and why was not traced. Its times are probably the load's, or those of other changes since the row above.
 
 **To try.** Trace what a guard takes the need to be. Then have it go by the holders' own steady lanes, and not by its share of them. And run it on calm cores.
+
+## Three runs on cores of their own (still a miss)
+
+The release build of 8356e046 had four cores to itself, on a machine whose other cores and disk were busy. All 887 fetches during repair were exact.
+
+| Run | Repair, in minutes at full size | Visitors' 300 KB: median, worst |
+|---|---|---|
+| 1, with counters read each 10 s | **33.7** | 13.3 s, 28 s |
+| 2 | **31.3** | 12.8 s, 31 s |
+| 3 | **32.7** | 13.5 s, 26 s |
+
+So the miss was not the load's, as we had guessed.
+
+**Trace of the first.** Each survivor must receive about 49 MB in the 298 s after the verdict, which is 165 KB/s. Ports sent about 355 KB/s of their 400, with steady lanes at 95 and reads at 60 to 140.
+
+- Loans ended 25 s after the verdict, and then came back at 10 to 35 KB/s for each holder. Repair took 110 s to pass 170 KB/s, and then kept between 150 and 210.
+- Moves from fallbacks took 2,400 of the 27,400 blocks that were sent, most of them in the last 45 s. The last missing copies waited in a few queues meanwhile.
+
+Neither is enough alone for a sure pass, and nothing was changed. Lending less changes links' rates, so its hiding must be scored first.
+
+**To try.** End all loans while repair needs over a third of the port, and let no move start anywhere until the aim has passed.

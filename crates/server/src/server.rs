@@ -160,6 +160,11 @@ impl Server {
         self.parts.status()
     }
 
+    /// Whether repair has blocks to fetch, or has used up what it may send.
+    pub fn is_repairing(&self) -> bool {
+        self.parts.repair.is_busy()
+    }
+
     /// The copies that it has taken on one operator's word.
     pub fn charges(&self) -> Vec<Charge> {
         self.parts.repair.charges()

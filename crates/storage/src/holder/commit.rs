@@ -97,9 +97,13 @@ impl Holder {
         self.metrics.reclaimed.inc_by(evicted.len() as u64);
         let blocks: Vec<_> = accepted.iter().map(|write| write.block.clone()).collect();
         let store = self.store.clone();
-        let spare = Spares::of(self).map_or(Vec::new(), |it| it.give_way(added.len()));
+        let is_urgent = accepted.iter().any(|write| matches!(write.space, Space::Reserve));
+        let spare = match Spares::of(self) {
+            Some(spares) => spares.give_way(added.len(), is_urgent).await,
+            None => Vec::new(),
+        };
         let change = move || {
-            spare.into_iter().for_each(|position| store.remove_spare(position));
+            spare.iter().for_each(|copy| store.remove_spare(copy.position));
             store.remove_all(&evicted)?;
             store.put(&blocks)
         };

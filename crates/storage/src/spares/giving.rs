@@ -1,12 +1,17 @@
 //! Hands spare copies to random keepers, and forgets who they are (C4).
 
-use std::{collections::BTreeSet, iter::successors, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    iter::{repeat_with, successors},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use shelf_format::{BLOCK_BYTES, CheckedBlock};
 use shelf_net::{
-    identity::Contact,
+    identity::{Contact, ServerId},
     placement,
     rpc::{Call, CallError},
 };
@@ -19,12 +24,17 @@ use tokio::{
 use super::{
     Due, Spares,
     calls::{Give, Offer, Urgency, Word},
+    thirds,
     timetable::ROUNDS_KEPT,
 };
 
 /// Keepers that are asked for room that nothing needs, before a giver insists.
 const POLITE_DRAWS: usize = 8;
+/// After these, a keeper that may have the block already is better than none.
+const DRAWS_IN_THIRD: usize = 16;
 const DRAWS: usize = 20;
+/// The places on the ring that one draw may try, for a holder that suits.
+const LOTS_MAX: usize = 8;
 const HOLDERS_POLLED: usize = 7;
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 /// The most copies that are given, or lost to a restart, in one step.
@@ -125,10 +135,11 @@ impl Spares {
 
     /// Tries one keeper after another. Returns false if too few answered to tell that none has room.
     async fn give(&self, due: Due) -> bool {
-        let mut silent = 0;
+        let (roster, mut silent) = (self.node.directory.current(), 0);
         for draw in 0..DRAWS {
             let urgency = if draw < POLITE_DRAWS { Urgency::Polite } else { Urgency::Insistent };
-            let Some(keeper) = self.draw_keeper(due.position) else { continue };
+            let suits = |id: &ServerId| draw >= DRAWS_IN_THIRD || thirds::allows(&roster, due, id);
+            let Some(keeper) = self.draw_keeper(due.position, suits) else { continue };
             match self.offer(&keeper, due, urgency).await {
                 Ok(Word::Send | Word::TooOld) => return true,
                 Ok(Word::NoRoom) => {}
@@ -167,14 +178,21 @@ impl Spares {
         self.node.peers.background().call(keeper, &call, limit).await
     }
 
-    /// A random holder whose operator has nothing to do with the block at `position`.
-    pub(super) fn draw_keeper(&self, position: u64) -> Option<Contact> {
+    /// A random holder that `suits`, and whose operator has nothing to do with the block at `position`.
+    pub(super) fn draw_keeper(
+        &self,
+        position: u64,
+        suits: impl Fn(&ServerId) -> bool,
+    ) -> Option<Contact> {
         let roster = self.node.directory.current();
         let mut known = placement::holders(roster.ring(), position);
         known.extend(placement::holders(roster.settled_ring(), position));
         known.extend(roster.admitted(&self.node.id));
-        let mut near = placement::holders(roster.ring(), self.lot()).into_iter();
-        near.find(|it| known.iter().all(|other| other.operator != it.operator)).map(|it| it.contact)
+        let lots = repeat_with(|| self.lot()).take(LOTS_MAX);
+        lots.flat_map(|lot| placement::holders(roster.ring(), lot))
+            .filter(|it| known.iter().all(|other| other.operator != it.operator))
+            .find(|it| suits(&it.id()))
+            .map(|it| it.contact)
     }
 
     /// A random place on the ring.

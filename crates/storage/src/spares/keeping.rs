@@ -7,6 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use shelf_net::{host::Pool, identity::ServerId, rpc::Busy};
+use shelf_store::SpareCopy;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
@@ -72,9 +73,15 @@ impl Spares {
     }
 
     /// The spare copies that matter least, and must be erased for this many saved blocks.
-    pub fn give_way(&self, blocks: usize) -> Vec<u64> {
+    pub async fn give_way(&self, blocks: usize, is_urgent: bool) -> Vec<SpareCopy> {
         let room = self.room();
-        self.keeping.ledger.lock().trim(Room { claims: room.claims.saturating_sub(blocks), ..room })
+        let left = Room { claims: room.claims.saturating_sub(blocks), ..room };
+        let gone = self.keeping.ledger.lock().trim(left);
+        // Missing copies must not wait for this, and a large loss brings a fresh round anyway.
+        if !is_urgent {
+            self.save_needed(&gone).await;
+        }
+        gone
     }
 
     /// Reads the label of every free slot, in half of the disk's time.
@@ -119,7 +126,7 @@ impl Spares {
         if are_undated_replaced {
             gone.extend(ledger.end_undated(ENDED_MAX));
         }
-        gone.extend(ledger.trim(room));
+        gone.extend(ledger.trim(room).iter().map(|it| it.position));
         gone
     }
 

@@ -9,6 +9,7 @@ use std::{
 };
 
 use shelf_net::roster::Operator;
+use shelf_store::SpareCopy;
 
 use super::{
     Due,
@@ -69,7 +70,7 @@ impl Room {
     }
 
     /// Whether the copy is one of its block's two newest.
-    fn needs(&self, due: Due) -> bool {
+    pub fn needs(&self, due: Due) -> bool {
         due >= self.target.rounds_earlier(ROUNDS_NEEDED)
     }
 }
@@ -136,18 +137,22 @@ impl Ledger {
         }
     }
 
-    /// Ends as many claims as pass `room`. Returns the positions of the copies that must go.
-    pub fn trim(&mut self, room: Room) -> Vec<u64> {
+    /// Ends as many claims as pass `room`. Returns the copies that must go.
+    pub fn trim(&mut self, room: Room) -> Vec<SpareCopy> {
         let mut gone = Vec::new();
         while self.len() > room.claims
             && let Some(weakest) = self.weakest(room)
         {
-            gone.extend(self.remove(weakest));
+            let round = match weakest {
+                Weakest::Extra(claim) | Weakest::Needed(claim) => Some(claim.due.round),
+                Weakest::Undated(_) => None,
+            };
+            gone.extend(self.remove(weakest).map(|position| SpareCopy { position, round }));
         }
         gone
     }
 
-    /// Ends up to `count` claims that were due before `end`. Returns the same as [`Self::trim`].
+    /// Ends up to `count` claims that were due before `end`. Returns where copies must go.
     pub fn end_before(&mut self, end: Due, count: usize) -> Vec<u64> {
         let ended = self.claims.keys().take_while(|it| it.due < end).take(count);
         let ended = Vec::from_iter(ended.copied());
@@ -239,7 +244,8 @@ mod tests {
         assert_eq!(give(&mut ledger, 9, 900, Polite, ROOM), Word::NoRoom);
         assert_eq!(give(&mut ledger, 8, 99, Insistent, ROOM), Word::NoRoom);
         assert_eq!(give(&mut ledger, 9, 900, Insistent, ROOM), Word::Send);
-        assert_eq!(ledger.trim(Room { claims: 1, ..ROOM }), Vec::from_iter(101..200));
+        let second_copies = (101..200).map(|position| SpareCopy { position, round: Some(8) });
+        assert_eq!(ledger.trim(Room { claims: 1, ..ROOM }), Vec::from_iter(second_copies));
         let tight = Room { claims: 1, ..ROOM };
         assert_eq!(give(&mut ledger, 9, 901, Insistent, tight), Word::NoRoom);
     }
@@ -266,7 +272,10 @@ mod tests {
         assert_eq!(give(&mut ledger, 9, 1, Polite, room), Word::NoRoom);
         assert_eq!(ledger.newest(1).map(|it| ledger.count(it)), Some(2));
         assert_eq!(ledger.end_before(Due { round: 9, position: 0 }, 10), [2]);
-        assert_eq!(ledger.trim(Room { claims: 0, ..room }), [1]);
+        assert_eq!(
+            ledger.trim(Room { claims: 0, ..room }),
+            [SpareCopy { position: 1, round: Some(9) }]
+        );
         assert!(ledger.counts.is_empty());
     }
 

@@ -9,6 +9,7 @@ mod bookmark;
 pub mod calls;
 mod givers;
 mod giving;
+mod handing_on;
 mod keeping;
 mod ledger;
 mod losses;
@@ -16,6 +17,7 @@ mod reminding;
 mod rounds;
 mod shares;
 mod showing;
+mod thirds;
 mod timetable;
 
 use std::{
@@ -40,7 +42,7 @@ use shelf_net::{
 };
 use shelf_node::Node;
 use shelf_store::Store;
-use tokio::time::Instant;
+use tokio::{sync::mpsc::Sender, time::Instant};
 
 pub(crate) use self::showing::{SEEK_CALL_MAX, ask_public_holders};
 pub use self::timetable::{Due, ROUND};
@@ -48,6 +50,7 @@ use self::{
     bookmark::Bookmark,
     calls::{Emptied, Give, HowFarAhead, Offer, Remind, Seek, Shelter},
     giving::Giving,
+    handing_on::Ousted,
     keeping::Keeping,
     reminding::Reminding,
     shares::Shares,
@@ -69,6 +72,8 @@ pub struct Spares {
     emptied: Mutex<BTreeSet<ServerId>>,
     giving: Giving,
     keeping: Keeping,
+    /// The copies that wait for another keeper.
+    ousted: Sender<Ousted>,
     reminding: Reminding,
     shares: Shares,
     showing: Showing,
@@ -86,8 +91,11 @@ struct Metrics {
 /// Whether a fleet has anywhere to hide a copy. In a smaller one, a raid on one stripe's public
 /// holders takes nearly every server.
 pub(crate) fn can_hide(roster: &Roster) -> bool {
-    let holders: usize = HOLDER_HOUSES.iter().map(|it| roster.admitted_in(*it).len()).sum();
-    holders > COPIES * (PARITY_COLUMNS + 1)
+    holder_count(roster) > COPIES * (PARITY_COLUMNS + 1)
+}
+
+fn holder_count(roster: &Roster) -> usize {
+    HOLDER_HOUSES.iter().map(|it| roster.admitted_in(*it).len()).sum()
 }
 
 /// Has `holder` give its spare copies of a block that has just been saved for the first time.
@@ -116,6 +124,7 @@ impl Spares {
         registry: &mut Registry,
     ) {
         let (giving, new_blocks) = Giving::new(node);
+        let (ousted, ousted_inbox) = handing_on::queue();
         let bookmark = Bookmark::decode(holder.store().spare_note());
         let spares = Arc::new(Self {
             node: node.clone(),
@@ -128,6 +137,7 @@ impl Spares {
             emptied: Mutex::default(),
             giving,
             keeping: Keeping::new(),
+            ousted,
             reminding: Reminding::new(),
             shares: Shares::default(),
             showing: Showing::new(),
@@ -163,6 +173,7 @@ impl Spares {
                 spares.give_new_blocks(new_blocks),
                 spares.give_reminders(),
                 spares.restore_orphans(),
+                spares.hand_on_ousted(ousted_inbox),
             );
         });
     }

@@ -176,7 +176,7 @@ impl Spares {
             // It ranks with the block's newest copy.
             let round = spares.room().target.last_for(position).round;
             for _ in 0..DRAWS {
-                let Some(to) = spares.draw_keeper(position) else { continue };
+                let Some(to) = spares.draw_keeper(position, |_| true) else { continue };
                 let sent =
                     spares.send(&to, round, Urgency::PassedOn, block.clone(), PASS_ON_CALL_MAX);
                 if sent.await == Ok(true) {

@@ -138,11 +138,7 @@ fn b1804_restarts_and_a_flood_of_reads_leave_every_block_its_two_spare_copies() 
         assert_eq!(all_spare_copies(&cluster), before);
         assert_eq!(cluster.metric("spare_given_blocks"), 0.0, "R14");
 
-        // In so small a fleet, one block in twenty draws the same keeper twice.
-        let blocks = Vec::from_iter(stripes.iter().copied().flat_map(addresses));
-        let short = blocks.iter().filter(|it| keepers(&cluster, **it).len() < 2).count();
-        assert!(short < blocks.len() / 20, "B1800: {short} of {} are short", blocks.len());
-        assert!(blocks.iter().all(|it| !keepers(&cluster, *it).is_empty()));
+        assert_eq!(blocks_short_of(&cluster, &stripes, 2), 0, "B1800");
         let copies = spare_copies(&cluster, stripes[0]);
         assert!(copies > 2 * COLUMNS, "B1804: it has {copies}");
     });

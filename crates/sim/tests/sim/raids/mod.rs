@@ -99,6 +99,14 @@ fn spare_copies(cluster: &Cluster, stripe: StripeName) -> usize {
     addresses(stripe).map(|it| keepers(cluster, it).len()).sum()
 }
 
+/// How many blocks of `stripes` have fewer spare copies than `due`, beside their saved ones.
+fn blocks_short_of(cluster: &Cluster, stripes: &[StripeName], due: usize) -> usize {
+    let copies = |block| {
+        keepers(cluster, block).into_iter().filter(|it| !it.store().contains(&block)).count()
+    };
+    stripes.iter().copied().flat_map(addresses).filter(|it| copies(*it) < due).count()
+}
+
 fn freeze(cluster: &Cluster, servers: &BTreeSet<ServerId>) {
     servers.iter().for_each(|id| cluster.server(id).machine.pause());
 }

@@ -73,3 +73,20 @@ fn publishes_that_fill_the_fleet_take_only_third_copies() {
         assert!((50.0..58.0).contains(&fill) && least >= 2 * COLUMNS);
     });
 }
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b3802_every_block_has_three_spare_copies_at_first_and_two_once_publishes_stop() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { slots: 160, ..spec(60) });
+        full_size::end_first_sweeps().await;
+        let mut stripes = fill(&cluster, 25).await;
+        let at_first = blocks_short_of(&cluster, &stripes, 3);
+        while let Ok(key) = cluster.publish(&world.random_bytes(400_000)).await {
+            stripes.extend(key.root_span().stack.stripes());
+        }
+        // Full holders have left blocks with fallbacks, which may be their keepers too.
+        sleep(2 * cluster.plan.grace).await;
+        assert_eq!([at_first, blocks_short_of(&cluster, &stripes, 2)], [0, 0]);
+    });
+}

@@ -177,9 +177,13 @@ fn b3821_a_copy_is_given_when_it_is_due_even_if_repair_stays_busy_after_a_loss()
 
         let round = soon.end.last_for(block.position()).round;
         let is_given = || rounds_of(&cluster, block.position()).contains(&round);
+        let is_busy = |id| cluster.server(id).with(|it| it.is_repairing()).unwrap();
         sleep(6 * MINUTE).await;
-        assert!(!is_given(), "the giver has run ahead, so its repair is not busy");
-        sleep(10 * MINUTE).await;
+        assert!(!is_given(), "the giver has run ahead, so its repair was not busy");
+        for _ in 0..(10 * MINUTE).as_secs() {
+            assert!(givers.iter().all(is_busy), "a repair that rests lets the round go on anyway");
+            sleep(Duration::from_secs(1)).await;
+        }
         assert!(is_given());
     });
 }
