@@ -216,6 +216,14 @@ impl Records {
         self.by_tag.keys().filter_map(|stack| Some((sent(stack)?, self.is_paid(stack)))).collect()
     }
 
+    /// How many new stripes may have left, of those that this run can use.
+    pub(super) fn stripes_sent(&self, reuse: Reuse) -> u32 {
+        match reuse {
+            Reuse::AllBut(stale) => (self.sent().len() as u32).saturating_sub(stale),
+            Reuse::Nothing => 0,
+        }
+    }
+
     pub(super) fn earlier(&self, reuse: Reuse) -> Earlier {
         let (Reuse::AllBut(stale), true) = (reuse, is_sound(&self.header)) else {
             return Earlier::default();

@@ -284,6 +284,7 @@ impl Publisher {
         let pickers = draft.pickers;
         let (mut source, log) = Source::open(self, draft, reader).await?;
         let (room, began) = (Room::new(&self.carrier, self.payer.clone()), Instant::now());
+        room.note_sent_earlier(log.records.stripes_sent(reuse));
         let bill = work.bill(log.records.earlier(reuse));
         source.size_up(&room, bill.as_ref()).await?;
         let payer = work.payer.on_behalf_of(log.purpose());

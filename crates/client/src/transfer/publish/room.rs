@@ -95,6 +95,8 @@ struct State {
     stored: u32,
     /// Those that have not.
     storing: BTreeSet<StripeName>,
+    /// How many stripes earlier runs have sent. This one notes them only as it comes to each.
+    sent_earlier: u32,
     yielding: Yielding,
     /// Whether it has had to wait for its turn.
     has_waited: bool,
@@ -110,6 +112,11 @@ impl Room {
     pub(super) fn need(&self, stripes: usize) {
         let needed = &mut self.state.lock().needed;
         *needed = stripes.try_into().unwrap_or(u32::MAX).max(*needed);
+    }
+
+    /// Notes that earlier runs have sent this many of them, which need no room a second time.
+    pub(super) fn note_sent_earlier(&self, stripes: u32) {
+        self.state.lock().sent_earlier = stripes;
     }
 
     /// Learns whether room is short, and asks for none.
@@ -308,7 +315,7 @@ impl Room {
             let needed = self.state.lock().needed;
             if let Some(vacancy) = vacancy {
                 // Uploads that a holder's restart made permanent are out of the usable room already.
-                let hidden = self.state.lock().stored.saturating_sub(vacancy.uploading);
+                let hidden = self.state.lock().own().saturating_sub(vacancy.uploading);
                 if needed > vacancy.usable.saturating_add(hidden).max(reservation.reserved()) {
                     let holders = shelf_net::room::sample(&carrier.directory().current(), &[0; 16]);
                     if full_under.replace(holders.clone()) == Some(holders) {
@@ -340,7 +347,7 @@ impl Room {
 
     /// Whether others have really uploaded. A reservation costs nothing, so alone it stops nobody.
     fn has_rivals(&self, vacancy: &Vacancy) -> bool {
-        let theirs = vacancy.uploading.saturating_sub(self.state.lock().stored);
+        let theirs = vacancy.uploading.saturating_sub(self.state.lock().own());
         theirs > vacancy.usable / CONTESTED_PARTS / 2
     }
 
@@ -394,6 +401,12 @@ impl Room {
 }
 
 impl State {
+    /// How many of the needed stripes are taken to be with their holders. If earlier ones are gone,
+    /// uploading them again shows that the room is too small, before anything new is paid for.
+    fn own(&self) -> u32 {
+        self.stored.max(self.sent_earlier)
+    }
+
     fn grant(&mut self, needed: u32, usable: u32, is_reserved: bool) {
         (self.granted, self.uploads_left) = match is_reserved {
             true => (needed, u32::MAX),

@@ -27,7 +27,7 @@ use shelf_net::{
 use shelf_server::holder::PUBLISH_FILL_PERCENT;
 use shelf_server::holder::calls::ReserveRoom;
 use shelf_sim::{
-    Cluster, ClusterSpec, World,
+    Cluster, ClusterSpec, Conditions, World,
     cluster::{Lie, SimClient, addresses},
     scenario::HolderLie,
 };
