@@ -82,6 +82,13 @@ impl<'a> Shipper<'a> {
         !self.carrier.lane().is_fast()
     }
 
+    /// Returns once they are, as when a hold ends.
+    pub(super) async fn until_in_use(&self) {
+        while !self.is_in_use() {
+            sleep(self.carrier.lane().tick()).await;
+        }
+    }
+
     /// `None` if the load is to be uploaded whole. `kept` counts the bytes that need no more shipping.
     pub(super) async fn ship(
         &self,

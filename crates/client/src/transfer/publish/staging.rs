@@ -331,9 +331,15 @@ impl Staging<'_> {
             if let Some(load) = made.unshipped.take_if(|_| self.shipper.is_in_use()) {
                 made.shipped = self.shipper.ship(load, &AtomicUsize::new(0)).await?;
             }
-            match self.stage(session, &mut made).await {
-                Err(_) if made.unshipped.is_some() && self.shipper.is_in_use() => {}
-                outcome => return outcome,
+            let may_slow_down = made.unshipped.is_some() && self.publisher.carrier.hold().is_some();
+            tokio::select! {
+                biased;
+                outcome = self.stage(session, &mut made) => match outcome {
+                    Err(_) if made.unshipped.is_some() && self.shipper.is_in_use() => {}
+                    outcome => return outcome,
+                },
+                // The store would go on trying for a minute.
+                () = self.shipper.until_in_use(), if may_slow_down => {}
             }
         }
     }

@@ -93,6 +93,31 @@ fn a_publish_goes_on_across_both_ends_of_a_hold_which_a_sleep_does_not_lengthen(
     });
 }
 
+/// Its whole upload is cut off, and it must not try that for a minute before it sends parcels.
+#[test]
+fn b3981_a_publish_that_meets_a_holds_end_is_as_quick_as_one_on_its_own_lane() {
+    World::run(2, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        sleep(until_mark(&cluster) + MARK - seconds(10.0)).await;
+        let client = cluster.client(Lane::Reader).await;
+        client.carrier().hold_field(Span::Hour).await.unwrap();
+        until_lane(&client, Lane::Field).await;
+        let left = client.carrier().hold().unwrap().ends_in;
+        skip(&cluster, &client, Duration::from_secs(left.as_secs() - 30));
+        sleep(until_mark(&cluster) - seconds(0.7)).await;
+
+        let (content, began) = (world.random_bytes(100_000), Instant::now());
+        let key = client.publish_bytes("memo", content.clone()).await.unwrap();
+        let floor = content.len() as f64 / Lane::Reader.up_rate() as f64;
+        assert!(
+            (0.5..1.5).contains(&(began.elapsed().as_secs_f64() / floor)),
+            "{:?}",
+            began.elapsed()
+        );
+        assert!(cluster.fetch(&key).await.unwrap() == content);
+    });
+}
+
 /// The next stripe goes up while the last is being stored (journal/uploads-on-field.md).
 #[test]
 fn a_publish_on_field_keeps_both_circuits_busy() {
