@@ -5,6 +5,7 @@ import * as wasm from "shelf_browser";
 import startLoader, { unpack } from "shelf_loader";
 import { serve } from "../site/calls.js";
 import { bookVisit } from "./bookings.js";
+import { free } from "./free.js";
 import { recallBytes, replaceBytes, setLocal } from "./storage.js";
 import { Way } from "./way.js";
 
@@ -72,7 +73,7 @@ async function runClient({ network, isLocal, ...program }, [page, pacer]) {
     pacer.onmessage = ({ data: { news, id, value } }) => {
       wasm[news](id, value);
       // The module has its own copy, so this one need not wait for the garbage collector.
-      (value?.buffer ?? value)?.transfer?.(0);
+      if (value instanceof Uint8Array) free(value);
     };
     await way.join();
     serve(page, wasm, way);

@@ -4,8 +4,9 @@
 // All parts have one length, and there are more of them than have come. The others are noise, which
 // nobody without the passphrase can tell from content. So the storage does not show which file it is.
 
+import { free } from "../js/free.js";
 import { namesFrom, putBeside, recallBytes, removeFrom } from "../js/storage.js";
-import { free, keyOf, randomBytes, seal, unseal } from "./sealing.js";
+import { keyOf, randomBytes, seal, unseal } from "./sealing.js";
 
 /** @import {Bytes} from "./sealing.js" */
 /** @import {KeptSave} from "./vault.js" */

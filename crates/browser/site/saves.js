@@ -2,8 +2,8 @@
 // One of the site's saves, in the client's worker. The browser is handed a file only once all of it is verified.
 
 import { Failure, noticeOf } from "../../web/assets/failure.js";
+import { free } from "../js/free.js";
 import { Helper } from "./helper.js";
-import { free } from "./sealing.js";
 
 /** @import {Kept} from "./keeper.js" */
 /** @typedef {{send(receiver: object, cancelled: Promise<void>): Promise<string[]>}} Download As src/page.rs has it. */

@@ -1,16 +1,13 @@
 // @ts-check
 // AES-GCM by the browser, which does it on a thread of its own. In the client's module it would delay the links.
 
+import { free } from "../js/free.js";
+
 const NONCE_BYTES = 12;
 const TAG_BYTES = 16;
 const SEAL_BYTES = NONCE_BYTES + TAG_BYTES;
 
 /** @typedef {Uint8Array<ArrayBuffer>} Bytes */
-
-/** Frees them now. At a save's speed, garbage would pile up to tens of megabytes first. @param {...(Uint8Array | null | undefined)} all */
-export function free(...all) {
-  for (const bytes of all) /** @type {ArrayBuffer | undefined} */ (bytes?.buffer)?.transfer?.(0);
-}
 
 /** @param {number} count */
 export const randomBytes = (count) => crypto.getRandomValues(new Uint8Array(count));
