@@ -737,6 +737,9 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3760](b3760-a-headline-counted-too-late.md): the headline benchmark could begin to count too late
 - [B3900](b3900-room-kept-for-a-greedy-address.md): a guard kept room for a greedy address, and slowed another's visit
 - [B3740](b3740-a-guards-purses-earn-too-much.md): a guard's purses earn more than its plan
+- [B3980](b3980-a-repeat-is-told-full.md): a repeated publish was told "full" for what it had already stored
+- [B3981](b3981-a-minute-lost-at-a-holds-end.md): a publish that met a hold's end lost a minute
+- [B3982](b3982-freed-buffers-stay-in-chromium.md): in Chromium, the buffers that the site freed stayed in memory
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
