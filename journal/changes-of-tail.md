@@ -40,9 +40,20 @@ That case passes by its seed: without these changes it took 72 s on two seeds of
 They would take another 0.15 to 0.3 s off the p90, and nothing off the median. But a courier links all that one tail carries.
 `privacy::linking` has a reader pause for 4 s between two files. None of six pairs shares a visit's tail, and all share one of a new steady reader's, which last 12 to 18 s. So tails stay at 4 s. The trial was a multiplier as in `6b46286e`, and was not committed again.
 
+## Asking the other leg sooner gained nothing
+
+A stuck read waits 2.1 s before it is repeated. We tried 1.3, which is `read_patience` with 3/2 in place of 5/2, on `raid_wait --visit --round-trip-ms 80 --slow-start` and the timetable with a burst of 864 KiB/s.
+
+| Median / p90 / p99 / worst, s | Fetches | 2.1 s | 1.3 s |
+|---|--:|---|---|
+| Documents, 60 servers, six seeds, stays of 200 s | 2,136 | 1.16 / 3.77 / 4.72 / 7.53 | The same |
+| Documents, 300 servers, two seeds, stays of 150 s | 521 | 1.34 / 4.13 / 5.04 / 5.63 | 1.38 / 4.07 / 5.01 / 7.43 |
+| 200 KB in that run | 211 | 1.13 / 1.33 / 1.83 / 3.97 | 1.13 / 1.33 / 2.18 / 3.97 |
+
+So hardly any read waits that long in the simulator. It would show more reads to a second courier, and was not kept. Real holders on starved machines may differ.
+
 ## Left untried
 
 - **A longer lead.** A handover leaves 14 cells where an answer takes 20, so reads in the last 0.3 s still wait. A first tail must have the same lead, or it shows.
 - **Lives of two or three beats,** so that a visit's two tails seldom change together, and reads that avoid a tail which is about to end.
-- **Asking the other leg sooner.** A stuck read waits 2.1 s before it is repeated. Now that the first answer still counts, that could be 1.3.
 - **Fewer ticks in a row.** Relays' ticks and heartbeats are 0.2 s of the round trip, and the holders 0.25 beyond their floor.
