@@ -5,7 +5,11 @@ Each step was a new link, with about 3 s in which no tail ran. `pocket` had no v
 
 ## The timetable that stayed
 
-**864 KiB/s for 50 to 70 s, then 276 until the age of 590 s, `trot` until 600 and `walk` until 610.** A visit begins at the age of 10 to 30 s. [The last section](#the-low-steps-share-the-last-20-s) has its waits. The first one, which the later sections measure, had two faults:
+**576 KiB/s for 110 to 130 s, then 280 until the age of 590 s, `trot` until 600 and `walk` until 610.** A visit begins at the age of 10 to 30 s. [The last section](#the-burst-lasts-as-long-as-in-07) has its scores and waits.
+
+## The second timetable
+
+It had 864 KiB/s for 50 to 70 s, and then 276. The first one, which the later sections measure, had two faults:
 
 - Its burst ended after 10 to 30 s, which [split pasted keys in half](#what-the-burst-costs). Hiding goes before speed, so the burst now outlasts most of them, and `jog` has what the same 275 MB leave.
 - It lasted up to 630 s, and NET3 promises 600. The history's judge had been raised with it, and is back at 600. A visit then lasted 570 to 590 s, since the next mark would allow 610. The low steps stay, as the crowd of a lowered visit.
@@ -156,3 +160,61 @@ Partly. We ran `privacy::collusion` on three sets of seeds, and scored each set 
 
 Seeds move the score by more than it rose since 0.7, and the published set was the luckiest, so the threat model now gives the mean. But **the lane costs 15 to 30% on every set,** since about one pasted key in nine comes after the burst.
 The game gives those askers no rivals among visitors who are over two minutes old, who are on `jog` too, so it overstates that. A burst that outlasted them all would leave `jog` about 215 KiB/s.
+
+## The burst lasts as long as in 0.7
+
+No game may score worse, so the burst again ends at the age of 140 s, and pays for that with its rate. The design with 864 and 276 KiB/s is `de258760`, replaced in `72ed4441`.
+
+| KiB/s, within the same 275 MB | Servers' MB for a mean visit | Verdict |
+|---|---|---|
+| 864 until 80 s, then 276 | 399 | The lane costs pasted keys 15 to 30% |
+| Flat 344 | 317 | By calculation a launch takes 7.2 s, where 0.7's took 6.2 |
+| 864 until 130 s, then 212 | 451 | By calculation it misses the documents' p99 |
+| 576 until 130 s, then 288 | 378 | Not built. A guard's steps come on marks, so they would stand alone if everyone's came 10 s later |
+| **576 until 140 s, then 280** | **381** | Chosen. It leaves about half a megabyte more for links that open again |
+
+The model is the one above, which gives 0.7 493 MB. **The mark of 330 is still missed.**
+
+### Scores
+
+Each set of visits was scored twice, with the tails' lanes and without, by a patch that was not kept. **The lane now tells nothing:** one of 1,152 pasted keys in these two tables came after the burst.
+
+| `privacy::collusion`, pasted, % | 2 million | 100,000 | 5,000 |
+|---|---|---|---|
+| Seeds 1 to 4 | 0.079 | 1.58 | 19.0 |
+| 11 to 14 | 0.076 | 1.50 | 19.7 |
+| 21 to 24 | 0.073 | 1.43 | 20.8 |
+| **Their mean,** the same with lanes and without | **0.076** | **1.50** | **19.8** |
+| The mean at 864, with lanes / without | 0.084 / 0.072 | 1.62 / 1.39 | 21.6 / 17.8 |
+| At launch, the mean | 1.12 | 19.7 | 84 |
+
+| `privacy::crowd` on `reader`, at launch / pasted, % | 2 million | 100,000 | 5,000 |
+|---|---|---|---|
+| Seeds 1 to 4 | 0.94 / 0.068 | 18.0 / 1.34 | 86 / 18.0 |
+| 11 to 14 | 0.92 / 0.066 | 17.8 / 1.35 | 86 / 19.5 |
+| 21 to 24 | 0.91 / 0.061 | 17.6 / 1.16 | 86 / 18.1 |
+| At 864, seeds 1 to 4 | 0.93 / 0.050 | 18.0 / 1.01 | 86 / 19.0 |
+| 0.7, as published | 0.88 / 0.05 | 17 / 0.9 | 85 / 16 |
+
+**In `privacy::crowd` pasted keys score higher than in either older run,** by up to half. The lane is not the cause. A changed timetable changes every later draw, and the few keys that are pasted within seconds of the start make much of the score, so it may be chance.
+That is not shown: the older designs have one set of seeds each. The next step is to run 0.7 on the other two.
+
+### Waits
+
+| Simulator, `raid_wait --visit --round-trip-ms 80 --seeds 4`, seconds | 864 and 276 | 576 and 280 | Mark |
+|---|---|---|---|
+| Documents over 570 s: median / p99 | 1.24 / 4.77 | 1.19 / **4.98** (3,814 fetches) | p99 5.5 |
+| 1 MiB in the ninth minute: median / p99 | 4.46 / 6.42 | **4.42** / 5.95 (218) | median 4.5 |
+| 200 KB in the first step: median / p99 | 0.92 / 1.48 | 1.00 / **1.50** (643) | 0.9 / 2.7 |
+| 1 MiB from the launch (`--stay 0 --turns 25`): median / p99 of 1,200 | 5.15 / 7.95 | 5.48 / 8.91 | 3.5 / 7 |
+| A search among 1,000 files, in the burst ([its table](reading-ahead.md)): median | 2.8 | **3.12** (16) | 4 |
+
+The first three rows and the search at 864 are earlier runs, so other changes lie between. **What got worse:** a launch by 0.3 s, and 200 KB by 0.08 s. Both already missed their marks.
+
+### What had leaned on the old rate
+
+We had expected only tests' numbers to change. Three tests found code that did, and its fixes are in the figures above. None was measured by itself.
+
+- A new tail asks for a share of its window, so that its partner gets half of the first stack (B832). Three eighths was half only at 864 KiB/s, and is now nine sixteenths.
+- A courier's run-up of three cells had opened TCP's window wide only because a cell was half as large again as the first window. With smaller cells, a tail's were held for 36 ms. It is now two batches of two cells, which is a ninth fewer bytes than before.
+- A guard kept room for a greedy address ([B3900](bugs/b3900-room-kept-for-a-greedy-address.md)).
