@@ -273,11 +273,11 @@ As that verdict asks, the twins' machines now mix the world's seed into their ow
 
 ### R7 on `amble`
 
-The history judge compared twins second by second there, and raised false alarms. It now holds each link's running total to within one batch of its twin's ([B3801](bugs/b3801-one-batch-breaks-r7-on-amble.md)). Every earlier plant is still caught, and four new ones.
+The history judge compared twins second by second there, and raised false alarms. It now holds each link's running total to within one batch of its twin's ([B3801](bugs/b3801-one-batch-breaks-r7-on-amble.md)). Every earlier plant is still caught, and four new ones. A second reader found it [looser](#from-de258760-on).
 
 ### A burst of two minutes
 
-`sprint` went from 864 to 576 KiB/s, and lasts 60 s longer ([flat-timetable](flat-timetable.md#the-burst-lasts-as-long-as-in-07)). No second reader has checked these.
+`sprint` went from 864 to 576 KiB/s, and lasts 60 s longer ([flat-timetable](flat-timetable.md#the-burst-lasts-as-long-as-in-07)). They are [judged below](#from-de258760-on).
 
 | Test | Before | Now |
 |---|---|---|
@@ -306,3 +306,53 @@ A save now gives each as a `Notice`, so that the page can translate it. The test
 - `raids::aimed::b1804_…` allowed one block in twenty to lack its second spare copy. It now allows none, and does not count a copy on one of the block's holders.
 - `raids::timetable::b3821_…` now also asserts, each second until its last check, that the givers' repair is busy.
 - The ledger's unit tests expect the same evictions, and now their rounds too.
+
+## From de258760 on
+
+A model reader that wrote none of these **read the diffs up to 68f034ad, and ran only the history judge:** its 37 unit tests, which pass, and doctored records against the old judge and the new. The renames were only searched for changed numbers. No seed changed.
+
+### Looser
+
+| Change | Why it is looser | What would make it as strict |
+|---|---|---|
+| **R7's judge on `amble`** (B3801) | Its reason is true, and it is stricter about a lead that keeps growing. But [four doctored records](bugs/b4060-the-judge-misses-leads-on-amble.md) that the old rule catches now pass†. It skips what comes down in every second with a lost packet, and a lead of one batch may come and go with demand | Skip only a shortfall, for one second. Hold the mean lead steady too |
+| `b1911_…` and `b2541_…`: 2.89 s for 2.3, and 5.59 for 5.0 with a frozen hop | The limits rose because the product is slower by design. What they allow beyond the sending is the same. They now follow the lane's own rate†, so they would not notice a still slower burst, though `end_to_end visits` would | Nothing, short of the old rate |
+| `raids::room::b3802_…`, which is new | Four blocks were short when publishes stopped, so it waits two grace periods before it counts†. The README states that gap. `check_history.py quiet`, which found the bug, had not been run on the last design | Run `quiet`, and keep the count without the wait as an expected failure |
+| **C4** now says that a key shows each keeper's third, among up to 300 holders† | A key used to show nothing of a keeper. The model puts the cost within its own error for a raider with a tenth, and does not try a larger one | Nothing. It is a stated trade |
+| A repeated publish may pay although its room has gone (B3980)† | Its check before paying now trusts the checkpoint. The new test pins only that it is refused before it writes more than the first run did | Pin the case of uploads over 30 minutes old |
+| The README's known issues† | Every id is still in the manual. But "lesser ones" that left the README include leaks (B802, B712, B2542, K47, K48) and a token that pays twice (B2140). The threat model no longer says that an earlier version showed faint signs on `desk` | Name the leaks under "Being seen", in one line |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| `spare`: a crowd that nobody expected | 11 of the 14.2 that fit is 77%, and 16 of 21.1 was 76% |
+| `spare`: a growing crowd | One mark more is left out, in which too few have come to fill the room. The range and the last state are the same |
+| `spare`: an address with many visits | Both pins are exact, and the newcomer's `sprint` was kept by fixing the code |
+| `a_rush_shortens_the_oldest…` | The same ports and visitors, with every grant and step pinned. The pins are those that were seen |
+| `a_visit_that_found_room_for_one_leg…` | The middles shrank as the rate did, by a third. No assertion changed |
+| `a_step_keeps_the_link…` | 0.95 to 1.40 times the ratio of the rates, where it was 0.94 to 1.41. Its fetches still span the step |
+| The pins of the controller, the ramp, the page, `end_to_end visits`, `VISIT_STEPS` and the observer | Each is as exact, for the new rates and times |
+| `slow_guards`† | Its line's rate may now change. The older tests pass a constant one, with the same seeds and assertions |
+| `open_held`, the lines about renamed files, and the ledger's unit tests | The same condition, words and evictions |
+| The catalogues' check for unused messages† | It searches more crates, and still fails on any that is missing or unused |
+| R7, R14, R20, R21, R23 in the shorter manual† | Only their words changed. P1 to P7 did not change |
+
+### Stricter
+
+| Change | Why |
+|---|---|
+| `b1804_…` | No block may be short, and a copy on a holder does not count |
+| `b3821_…` | It now checks that repair stays busy, as the last verdict asked |
+| `a_loss_takes_nothing_from_visits…` | It looks once more |
+| `a_guard_that_needs_the_room…`† | It checks the cause too |
+
+### The new code
+
+By reading alone, none of B3802, B3900, B3920 and B3980 to B3982 loses data or gives a wrong answer.
+
+- **B3802.** A copy is handed on only when it was to be erased anyway, and takes no needed copy's place. But the offer is [a faint sign against C5](bugs/b4061-handing-on-hints-at-a-keeper.md).
+- **B3920.** A renewal goes by padded batches, passes the same checks of the budget as any link, and cannot raise the step. Its middles and ushers are the day's. A guard, or whoever can stall the line, can now time eight more reopenings without lowering the visit. A guard could already end any leg.
+- **B3980.** Only the client's forecast changed. Holders still refuse what does not fit, and a key still needs the seals.
+- **B3982.** The saver frees a part only when its reader asks for the next, and a short blob fails the save.
+- **Translations.** Users' text reaches the page only as text. But [a snippet's own words can be translated](bugs/b4062-a-plain-snippet-is-translated.md).
