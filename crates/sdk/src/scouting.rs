@@ -48,4 +48,13 @@ mod tests {
         std::fs::create_dir(folder.path().join(SCOUTING)).unwrap();
         assert!(!books(9));
     }
+
+    #[test]
+    fn the_day_that_version_0_8_noted_still_counts() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::at(folder.path()).unwrap();
+        std::fs::write(folder.path().join("saved-scouting.toml"), "version = 1\nday = 7\n")
+            .unwrap();
+        assert!(!book(&home, 7) && book(&home, 8));
+    }
 }

@@ -126,6 +126,20 @@ mod tests {
     }
 
     #[test]
+    fn the_bookmark_that_version_0_8_wrote_still_opens() {
+        // The version, the round and position, and then five dates as seconds and nanoseconds.
+        let note = [1, 0x8a, 0x12, 9, 3, 0, 2, 0, 1, 0, 4, 0, 5, 0];
+        let expected = Bookmark {
+            version: VERSION,
+            given_to: Due { round: 2314, position: 9 },
+            ahead_until: [3, 2, 1].map(Duration::from_secs),
+            steady_date: Duration::from_secs(4),
+            undated_until: Duration::from_secs(5),
+        };
+        assert_eq!(Bookmark::decode(&note), Some(expected));
+    }
+
+    #[test]
     fn a_newcomer_runs_as_far_ahead_as_most_others() {
         let mut other = Bookmark::new(DATE);
         other.run_ahead(DATE);

@@ -33,16 +33,17 @@ pub fn originals(edition: &str) -> Vec<(String, String)> {
 
 #[test]
 fn what_version_0_6_stored_opens_whole() {
-    assert_opens(&archive("0.6"));
+    assert_opens(&archive("0.6"), |_| {});
 }
 
 /// The same kinds of file, with a steward's ledger and homes as 0.7 writes them.
 #[test]
 fn what_version_0_7_stored_opens_whole() {
-    assert_opens(&archive("0.7"));
+    assert_opens(&archive("0.7"), |_| {});
 }
 
-pub fn assert_opens(archive: &Path) {
+/// `check_more` gets the running network.
+pub fn assert_opens(archive: &Path, check_more: impl FnOnce(&Net)) {
     let net = Net::unmade();
     unpack(archive, &net);
     assert_hints_match_labels(&net);
@@ -54,6 +55,7 @@ pub fn assert_opens(archive: &Path) {
     kept_stories::assert_opens_online(archive, |net| {
         assert_zones_are_kept(net);
         assert_editions_come_by_the_bridge(net);
+        check_more(net);
     });
 }
 

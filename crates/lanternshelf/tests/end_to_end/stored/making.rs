@@ -11,6 +11,7 @@ use std::{
 use shelf_admin::volunteer::Folder;
 use shelf_format::BlockAddress;
 use shelf_net::{identity::ServerId, placement};
+use shelf_runtime::{Reach, Threads};
 use shelf_store::{Disk, FileDisk, Records, SLOT_BYTES, Store, StoreKey};
 use shelf_testnet::{Node, Testnet};
 use zip::{ZipWriter, write::SimpleFileOptions};
@@ -19,7 +20,9 @@ use super::{
     kept_stories::{SERVERS, holders, spent_counts},
     leak::{self, EDITIONS, WITH_HINTS, WITH_SPARE, ZIP, ZIPPED, ZONES},
     newsroom::{FEED_NAME, PASSPHRASE, STORY, TITLES, ready_titles, steward},
-    open_store, stewards_file,
+    open_store,
+    plans::{self, BOOKMARK, SAVED, SITE, SPARE_ROUND, WITH_DATED_SPARE, WITH_PLAN, WITH_SITE},
+    stewards_file,
 };
 use crate::support::{Home, Net, contents, eventually, program};
 
@@ -32,7 +35,7 @@ const PAGE_BYTES: u64 = 4096;
 #[ignore = "makes an archive for a new release"]
 fn a_network_is_stored_in_the_target_folder() {
     let net = Net::up(&format!(
-        "--servers {SERVERS} --capacity 8MiB --grace 20s --zones {ZONES} --bridges 1"
+        "--servers {SERVERS} --capacity 12MiB --grace 20s --zones {ZONES} --bridges 1"
     ));
     net.fault("kill", 0..SERVERS);
     net.fault("wipe", 0..SERVERS);
@@ -40,7 +43,10 @@ fn a_network_is_stored_in_the_target_folder() {
     let seed = program("steward seed --count 2").flag("--network", net.dir().join("network.toml"));
     seed.flag("--pass", net.dir().join("publish.pass")).ok();
     replace_a_steward(&net);
-    program("server apply --capacity 7MiB").flag("--dir", net.server(1)).ok();
+    list_a_port(&net);
+    let export = steward(&net, 0, "export").flag("--output", net.dir().join(WITH_SITE));
+    export.flag("--site", SITE).ok();
+    program("server apply --capacity 11MiB").flag("--dir", net.server(1)).ok();
 
     publish_a_leak(&net);
     let bridged = net.newcomer("bridged");
@@ -68,6 +74,7 @@ fn a_network_is_stored_in_the_target_folder() {
     let has_saved = |server| net.server(server).join("roster.toml").exists();
     eventually("the servers save the roster", || (0..SERVERS).all(has_saved));
     net.testnet("down").ok();
+    fill_savings(&net);
     grow_until_it_has_hints(&net, WITH_HINTS);
     holders().for_each(|it| thin(&net, it));
 
@@ -81,7 +88,7 @@ fn a_network_is_stored_in_the_target_folder() {
         }
     }
     archive.finish().unwrap();
-    leak::assert_opens(&path);
+    plans::assert_opens(&path);
     println!("stored in {}", path.display());
 }
 
@@ -102,6 +109,33 @@ fn replace_a_steward(net: &Net) {
     eventually("it takes office", || {
         serde_json::from_slice(&status()).is_ok_and(|it: serde_json::Value| it["caught_up"] == true)
     });
+}
+
+/// Gives one guard a monthly plan and a faster port, which the stewards approve.
+fn list_a_port(net: &Net) {
+    let path = net.server(WITH_PLAN).join("server.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    let others = Vec::from_iter(settings.lines().filter(|it| !it.starts_with("bandwidth")));
+    let plan = "bandwidth = \"1000 TB/month\"\nport_speed = \"10 Gbit/s\"";
+    fs::write(&path, format!("{plan}\n{}\n", others.join("\n"))).unwrap();
+    net.fault("kill", [WITH_PLAN]);
+    net.fault("restart", [WITH_PLAN]);
+    program("server apply").flag("--dir", net.server(WITH_PLAN)).ok();
+    for voter in 0..2 {
+        let queue = steward(net, voter, "queue").json();
+        let number = &queue.as_array().unwrap().last().unwrap()["number"];
+        steward(net, voter, &format!("approve {number}")).ok();
+    }
+    eventually("it is in force", || (0..3).all(|it| plans::lists_the_port(net, it)));
+}
+
+/// A server would take days to save this much.
+fn fill_savings(net: &Net) {
+    let written = shelf_runtime::run(Threads::ONE, async |machine| {
+        let host = machine.client_host(Reach::direct(true));
+        Ok(plans::savings_file(net).write(&host, SAVED).await?)
+    });
+    written.unwrap();
 }
 
 /// Posts a story and a correction, makes the feed the front page, and keeps it followed.
@@ -189,9 +223,14 @@ fn thin(net: &Net, server: usize) {
     for slot in (0..slots).filter(|slot| !kept.contains(slot)) {
         disk.write_at(first_slot + slot * SLOT_BYTES as u64, &[0; SLOT_BYTES]).unwrap();
     }
-    // So small a fleet gives none by itself.
-    if server == WITH_SPARE {
-        store.put_spare(&last.unwrap(), None).unwrap();
+    // So small a fleet gives none by itself, and keeps no bookmark.
+    match server {
+        WITH_SPARE => store.put_spare(&last.unwrap(), None).unwrap(),
+        WITH_DATED_SPARE => {
+            store.put_spare(&last.unwrap(), Some(SPARE_ROUND)).unwrap();
+            store.set_spare_note(&BOOKMARK).unwrap();
+        }
+        _ => {}
     }
     ["notices", "spent"]
         .iter()

@@ -7,6 +7,7 @@ mod kept_stories;
 mod leak;
 mod making;
 mod newsroom;
+mod plans;
 
 use std::{
     fs::{self, File},
