@@ -53,3 +53,18 @@ Among 120 simulated servers, six wiped holders now make no such call, and their 
 
 **Cost.** The news waits for a probe, up to 30 s among 3,000. If most stewards restart in that time it is lost. The wiped holder's first sweep then finds its co-holders in 16 minutes, and a block with no copy waits for the scrub.
 With real disks every pair shares blocks, so those handshakes are only put off until the first offer.
+
+## The mark, on real processes: missed
+
+`growth.py raid 250 3000`, three runs of a release build of 033e25f4, on 32 cores that ran nothing else, with the stores in memory. Each figure is a survivor's mean processor time over a minute, in ms a second.
+
+| | Among 250 | Among 3,000 | Ratio, run by run (mark: 1.3) |
+|---|---|---|---|
+| Idle | 1.20, 1.40, 1.29 | 1.04, 1.10, 1.05 | 0.87, 0.79, 0.81 |
+| A tenth killed | 2.13, 2.48, 2.10 | 3.56, 4.39, 3.42 | **1.67, 1.77, 1.63** |
+| They come back wiped | 1.74, 1.96, 1.81 | 5.93, 2.84, 2.81 | **3.41, 1.45, 1.55** |
+
+So twelve times the servers cost each about 1.7 times as much, where the extrapolation for 0.7 was 3. 0.7 was not run this way. Less the idle rate, a kill costs a server 50 to 65 ms among 250, and 140 to 200 ms among 3,000.
+
+**The cause was not traced,** since no profile was taken. Two things are known to differ. Every server still makes its roster anew at each change, in time that follows the fleet. And 3,000 servers crowd the one machine, which makes the same work dearer: the load ended at 2 to 4 among 250, and at 425, 82 and 63 among 3,000.
+In the first run the virtual machine also waited 322 core-seconds for its host, against 92 and 31. The next step is a profile of one holder in each fleet, by instructions and not by time.

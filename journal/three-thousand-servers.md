@@ -161,3 +161,20 @@ Both times the link that it left sent 522 bytes on each tick for 25 s, and only 
 
 **That change's reason is true, but it was less strict.** Nothing checked any longer when a change of guard came, and any server at fault counts as its cause. A client that changed guard whenever a fetch began was caught before, and passed afterwards.
 The judge now checks those times too ([B3800](bugs/b3800-the-judge-missed-changes-of-guard-on-demand.md)), and this record still keeps P6.
+
+## Admission on 0.8
+
+**In batches it misses the 60 s that it had met.** `growth.py admit 3000` took 62.9 and 75.1 s on 033e25f4, on 32 cores that ran nothing else, with the folders in memory. The figures above are 27 to 38 s. The two versions did not take turns, so that is no exact ratio.
+Applying took 2 to 3 s in every batch. Deciding grew from 3 s for the first 500 to 16 or 18 s for the last. The machine was the limit, at a load of 123 and 224: a server used 0.44 to 0.48 s in all, which is over 40 s of every core, and a steward 18 to 27 s. What they spend it on was not traced at this size.
+
+**One by one, each admission costs more than the last, in 0.7 too.** That is how `fleet.py up` admits, with `steward admit` at each of three stewards. Both versions ran side by side, once, on a crowded machine, with no server running.
+
+| A steward's processor time for one admission, ms | Servers 1 to 200 | To 400 | To 600 | To 800 |
+|---|--:|--:|--:|--:|
+| 0.7 | 18.6 | 23.9 | 28.8 | 36.8 |
+| 0.8 (8356e046) | 19.2 | 27.0 | 36.9 | 43.0 |
+
+Both profiles are flat, and led by allocation, comparing and encoding members: each decision goes over the whole table. By extrapolation, 3,000 cost a steward 150 s in 0.7 and 200 s in 0.8.
+So the code may explain a third more than the five minutes that it once took, but not [2,069 in ten](where-the-time-goes.md). Real stewards approve batches.
+
+**Untried.** Among 300 servers, half of the whole run's processor time was aws-lc gathering entropy from jitter, at the start of each process. `AWS_LC_SYS_NO_JITTER_ENTROPY` would make every command start sooner, but changes where its random numbers come from.
