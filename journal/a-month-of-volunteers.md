@@ -54,3 +54,30 @@ By calculation, 200,000 walking visitors need 29 GB/s of the guards. Clients fol
 ## What it can hold
 
 The disks would take 960 TB of blocks. With P4 it is 110 TB, since ports and plans limit repair, and no tenth may hold much. By calculation, 800 TB needs 2,000 holders that each have 730 GB, 1 Gbit/s and 20 TB a month, or seven times as many volunteers of this mix.
+
+## The month again, after B3740
+
+31 days each, with the load in proportion. The first seven runs have the burst of one minute (8356e046), and the last four have 0.8's of two (72ed4441). A change of timetable also changes the houses, so runs with one seed are no pair.
+
+| Burst | Servers | Seed | Whole timetable | Lost their visit in a rush | Fullest plan | Slowest holder's repair, minutes |
+|---|--:|--:|--:|--:|--:|--:|
+| One minute | 100 | 1 | 96.3% | 95% | 85.3% | 103 |
+| | 200 | 1 | 94.0% | 98% | 86.3% | 28 |
+| | 200 | 2 | 95.7% | 95% | 85.8% | 55 |
+| | 200 | 3 | 95.4% | 95% | 91.3% | 36 |
+| | 600 | 2 | 96.4% | 97% | 91.4% | 28 |
+| | 600 | 3 | 94.8% | 98% | 90.7% | 77 |
+| | 1,200 | 1 | 94.0% | 96% | 91.5% | 373 |
+| Two minutes | 200 | 1 | 95.4% | 95% | 91.5% | 48 |
+| | 200 | 2 | 92.3% | 96% | 91.7% | 53 |
+| | 200 | 3 | 97.3% | 93% | 90.8% | 31 |
+| | 600 | 3 | 94.1% | 96% | 91.4% | 139 |
+
+| Mark | Outcome |
+|---|---|
+| No plan is passed | **Met** in all eleven |
+| No file is lost | **Met:** none of 500 stripes in any run. Repair is modelled, and in nine runs some holder took over 30 minutes |
+| 95% of ordinary visitors get the whole timetable | **Missed** in five of eleven, among them the largest with each timetable. The houses are only 46 to 67% booked on average, so the likely cause is single relays that fill. That was not traced |
+| Nobody in the rush is refused | **Missed,** for the cause above. Everyone had a link, but over nine in ten lost their visit, and 9 to 22% could not fetch 20 MB |
+
+A whole month of 3,000 was not run. 1,200 took 40 minutes of one crowded core.
