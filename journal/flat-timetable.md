@@ -211,6 +211,8 @@ That is not shown: the older designs have one set of seeds each. The next step i
 
 The first three rows and the search at 864 are earlier runs, so other changes lie between. **What got worse:** a launch by 0.3 s, and 200 KB by 0.08 s. Both already missed their marks.
 
+Among 750 servers only a short run was made (`--seeds 2 --stay 60`), with too few fetches for a p99. The medians were 1.08 s for 164 documents, 1.15 for 200 KB (143) and 5.13 for 24 launches.
+
 ### What had leaned on the old rate
 
 We had expected only tests' numbers to change. Three tests found code that did, and its fixes are in the figures above. None was measured by itself.
