@@ -137,6 +137,8 @@ def a_folder_that_is_kept_midway_goes_on_by_itself_on_another_lane(
     desk.start("#files [aria-label='Save scans']")
     fetched_until_paused(desk)
     keep(tab)
+    # The vault is made first, and the save joins it a moment later.
+    wait_for(lambda: desk.call("state")["transfers"][-1]["isKept"])
     pause_at(desk, desk.progress() + MEBIBYTE)
     desk.steer("Resume")
     wait_for(lambda: parts(tab))
