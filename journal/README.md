@@ -195,6 +195,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tests-changed-in-0.8](tests-changed-in-0.8.md): Tests, checkers and promises that changed in 0.8.
 - [outside-check-0.8-first](outside-check-0.8-first.md): The first outside check of 0.8.
 - [outside-check-0.8-second](outside-check-0.8-second.md): The judge and an upgrade, after the carrier's changes.
+- [upgrade-to-0.8](upgrade-to-0.8.md): What 0.7 stored and documented, on 0.8.
 - [outside-check-0.8-third](outside-check-0.8-third.md): Raids again, the new features, and what nothing checks.
 - [raid-work](raid-work.md): A raid's work follows a holder's blocks, not the fleet.
 - [quick-checks](quick-checks.md): Check one area at a time.
