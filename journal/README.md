@@ -169,6 +169,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [pinning-0.6](pinning-0.6.md): One small stored network holds 0.6's formats (B910).
 - [seeds-0.6](seeds-0.6.md): New seeds lose nothing, but 0.3% break the rules for a visitor's links.
 - [seeds-0.7](seeds-0.7.md): Half of those ranges again, with no such failure, and the old reproductions.
+- [seeds-0.8](seeds-0.8.md): One new seed of 798 fails a publish, and no old bug is back.
 - [tests-changed-by-the-final-check](tests-changed-by-the-final-check.md): Each test that the last fixes changed, with a verdict.
 - [shorter-manual](shorter-manual.md): Say each fact once, and leave timers and postcard fields to the code.
 - [tests-changed-by-merging](tests-changed-by-merging.md): Each test that the redesigns of feeds, repair, the roster and the allowance changed.
