@@ -358,3 +358,13 @@ By reading alone, none of B3802, B3900, B3920 and B3980 to B3982 loses data or g
 - **Translations.** Users' text reaches the page only as text. But [a snippet's own words can be translated](bugs/b4062-a-plain-snippet-is-translated.md).
 
 `stored::making`, which is ignored and makes archives, has disks of 12 MiB for 8, and applies for 11 MiB in place of 7. At 55% the old disks did not take the seed stripes. No assertion changed. Not yet judged by a second reader.
+
+### The last changes, up to 1107f18f
+
+The same reader read these, and ran none.
+
+| Change | Verdict |
+|---|---|
+| `stored::making`'s disks | **As strict.** They grew by about 80/55, as others did. The archives of older versions are unchanged, and so are their assertions |
+| `a_folder_that_is_kept_midway_…` waits until its save is kept† | **As strict.** It adds a wait for what the page itself reports, and every assertion stays |
+| The network, bookmark and day of scouting that 0.8 stored | **New** |
