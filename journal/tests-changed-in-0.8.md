@@ -357,7 +357,7 @@ By reading alone, none of B3802, B3900, B3920 and B3980 to B3982 loses data or g
 - **B3982.** The saver frees a part only when its reader asks for the next, and a short blob fails the save.
 - **Translations.** Users' text reaches the page only as text. But [a snippet's own words can be translated](bugs/b4062-a-plain-snippet-is-translated.md).
 
-`stored::making`, which is ignored and makes archives, has disks of 12 MiB for 8, and applies for 11 MiB in place of 7. At 55% the old disks did not take the seed stripes. No assertion changed. Not yet judged by a second reader.
+`stored::making`, which is ignored and makes archives, has disks of 12 MiB for 8, and applies for 11 MiB in place of 7. At 55% the old disks did not take the seed stripes. No assertion changed. It is judged below.
 
 ### The last changes, up to 1107f18f
 
