@@ -196,8 +196,18 @@ Each set of visits was scored twice, with the tails' lanes and without, by a pat
 | At 864, seeds 1 to 4 | 0.93 / 0.050 | 18.0 / 1.01 | 86 / 19.0 |
 | 0.7, as published | 0.88 / 0.05 | 17 / 0.9 | 85 / 16 |
 
-**In `privacy::crowd` pasted keys score higher than in either older run,** by up to half. The lane is not the cause. A changed timetable changes every later draw, and the few keys that are pasted within seconds of the start make much of the score, so it may be chance.
-That is not shown: the older designs have one set of seeds each. The next step is to run 0.7 on the other two.
+That looked worse than 0.7's published figures, so we ran 138353d5's own game on the same three sets.
+
+| 0.7, at launch / pasted, % | 2 million | 100,000 | 5,000 |
+|---|---|---|---|
+| Seeds 1 to 4 | 0.88 / 0.066 | 17.2 / 1.31 | 86 / 18.0 |
+| 11 to 14 | 0.84 / 0.064 | 16.3 / 1.28 | 84 / 19.0 |
+| 21 to 24 | 0.89 / 0.062 | 17.4 / 1.25 | 86 / 18.3 |
+| **Its mean** | 0.87 / 0.064 | 17.0 / 1.28 | 85 / 18.4 |
+| **0.8's mean** | 0.92 / 0.065 | 17.8 / 1.28 | 86 / 18.5 |
+
+**Pasted keys hide as well as in 0.7,** whose published figures were lower than its code gives. **A request at launch scores 5% higher,** on all three sets, so that is probably no noise. It was so with every timetable of 0.8, and with no burst.
+The likely cause is the quicker launch, which leaves the time of a first read less spread. That was not traced. `privacy::collusion` was not rerun on 0.7.
 
 ### Waits
 

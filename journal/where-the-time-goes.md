@@ -175,3 +175,21 @@ Six whole visits did not fit in the hour that the machine could be had for. So t
 
 **The question.** The second run's hosts were overloaded, and the timetable has changed since, for the sake of hiding. What does a visitor wait among 3,000 servers on the code that is released, and do lowered visits still make the tail?
 One machine cannot carry that fleet behind a delay, so it needs the same 71 machines, for one visit's length.
+
+It was 72ed4441, once, set up as the second run. No fetch of 6,422 failed. The hosts withheld a median of 6% of the cores, and 21 to 39% in the worst tenth of the readings. That is better than the second run's, and worse than the first's.
+
+| Seconds | Fetches | p50 / p90 / p99 / last | 0.7, in the first run | Limit of the lane: p50 / p99 | Mark |
+|---|--:|---|---|---|---|
+| Documents, evenly over 570 s | 2,284 | 1.83 / 5.06 / **8.42** / 24.2 | 3.20 / 10.4 / 24.7 | 0.88 / 4.06 | p99 5.5 |
+| 200 KB, 12 to 20 s after the launch | 2,000 | **1.45** / 2.18 / **3.63** / 17.8 | 1.98 / 3.76 / 8.33 | 0.74 | 0.9 / 2.7 |
+| 1 MiB from the launch | 1,000 | **6.44** / 8.17 / **12.5** / 27.8 | 7.03 / 11.3 / 20.8 | 2.74 | 3.5 / 7 |
+| 1 MiB in the ninth minute | 19 | **6.41** / 14.7 / 19.3 | 21.7 / 27.5 / 28.8 | 4.06 | p50 4.5 |
+| 50 KB on `pocket` | 1,138 | **5.88** / 8.99 / **13.5** / 21.4 | 5.71 / 14.7 / 21.6 | 3.66 / 5.28 | 5 / 12 |
+
+**At this size every mark is missed.** The number is a third of 0.7's, and 2.1 times its lane's limit.
+
+**Lowered visits no longer explain the miss.** Of the 24 slowest documents, six were on lowered visits (four by the client's short windows, and two by a guard). Six more were asked for after 560 s, and met the low steps. Without both kinds the p99 is still 7.6 s.
+Most of the others were megabytes on `jog`. The 198 of those took 4.95, 5.33 and 7.60 s at p10, the median and p90, where the lane needs 4.06. A tenth of the documents have that size, so the mark needs their p90 under 5.5.
+
+So 1.3 s stands between a usual megabyte and its floor, where the simulator has 0.4. Its head comes after 1.2 s, of a limit of 0.4: couriers and holders are cold. The slow ones met six couriers or more.
+Nothing that was tried closes that. What is left untried is longer tails at this size, scored for what a courier then sees, and keeping holders warm with a backoff.
