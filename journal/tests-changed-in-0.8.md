@@ -275,6 +275,9 @@ As that verdict asks, the twins' machines now mix the world's seed into their ow
 
 The history judge compared twins second by second there, and raised false alarms. It now holds each link's running total to within one batch of its twin's ([B3801](bugs/b3801-one-batch-breaks-r7-on-amble.md)). Every earlier plant is still caught, and four new ones. A second reader found it [looser](#from-de258760-on).
 
+So each link must now also keep its own beat, and a loss excuses only a shortfall, for one look ([B4060](bugs/b4060-the-judge-misses-leads-on-amble.md)). The reader's four records are planted and caught, with three more. No older test changed, and the real records have the same breaches.
+It is still looser in one way: a single batch that one look sees just before it is due passes, where the old rule caught some. No second reader has checked this change.
+
 ### A burst of two minutes
 
 `sprint` went from 864 to 576 KiB/s, and lasts 60 s longer ([flat-timetable](flat-timetable.md#the-burst-lasts-as-long-as-in-07)). They are [judged below](#from-de258760-on).
@@ -315,7 +318,7 @@ A model reader that wrote none of these **read the diffs up to 68f034ad, and ran
 
 | Change | Why it is looser | What would make it as strict |
 |---|---|---|
-| **R7's judge on `amble`** (B3801) | Its reason is true, and it is stricter about a lead that keeps growing. But [four doctored records](bugs/b4060-the-judge-misses-leads-on-amble.md) that the old rule catches now pass†. It skips what comes down in every second with a lost packet, and a lead of one batch may come and go with demand | Skip only a shortfall, for one second. Hold the mean lead steady too |
+| **R7's judge on `amble`** (B3801) | Its reason is true, and it is stricter about a lead that keeps growing. But [four doctored records](bugs/b4060-the-judge-misses-leads-on-amble.md) that the old rule catches now pass†. It skips what comes down in every second with a lost packet, and a lead of one batch may come and go with demand | Skip only a shortfall, for one second. Hold the mean lead steady too. [Since tightened](#r7-on-amble) |
 | `b1911_…` and `b2541_…`: 2.89 s for 2.3, and 5.59 for 5.0 with a frozen hop | The limits rose because the product is slower by design. What they allow beyond the sending is the same. They now follow the lane's own rate†, so they would not notice a still slower burst, though `end_to_end visits` would | Nothing, short of the old rate |
 | `raids::room::b3802_…`, which is new | Four blocks were short when publishes stopped, so it waits two grace periods before it counts†. The README states that gap. `check_history.py quiet`, which found the bug, had not been run on the last design | Run `quiet`, and keep the count without the wait as an expected failure |
 | **C4** now says that a key shows each keeper's third, among up to 300 holders† | A key used to show nothing of a keeper. The model puts the cost within its own error for a raider with a tenth, and does not try a larger one | Nothing. It is a stated trade |
@@ -355,7 +358,7 @@ By reading alone, none of B3802, B3900, B3920 and B3980 to B3982 loses data or g
 - **B3920.** A renewal goes by padded batches, passes the same checks of the budget as any link, and cannot raise the step. Its middles and ushers are the day's. A guard, or whoever can stall the line, can now time eight more reopenings without lowering the visit. A guard could already end any leg.
 - **B3980.** Only the client's forecast changed. Holders still refuse what does not fit, and a key still needs the seals.
 - **B3982.** The saver frees a part only when its reader asks for the next, and a short blob fails the save.
-- **Translations.** Users' text reaches the page only as text. But [a snippet's own words can be translated](bugs/b4062-a-plain-snippet-is-translated.md).
+- **Translations.** Users' text reaches the page only as text. But [a snippet's own words could be translated](bugs/b4062-a-plain-snippet-is-translated.md), which is since fixed.
 
 `stored::making`, which is ignored and makes archives, has disks of 12 MiB for 8, and applies for 11 MiB in place of 7. At 55% the old disks did not take the seed stripes. No assertion changed. It is judged below.
 

@@ -15,4 +15,4 @@ On `amble` a second has four or five batches, so one more is 26%. The seconds be
 
 **Tests.** `test_b3801_…` has sound twins whose ticks are 60 ms apart, in which the old rule finds 72 breaches. Four plants are each caught: one batch more down, one more up, one fewer, and two that come early.
 
-**Limit.** If no look ever falls between the twins' ticks, one extra batch in the whole step passes. A second one does not. The old rule let one pass in almost every second.
+**Limit.** If no look ever falls between the twins' ticks, one extra batch in the whole step passes. A second one does not. The old rule let one pass in almost every second. [B4060](b4060-the-judge-misses-leads-on-amble.md) closes that gap and two others.

@@ -6,7 +6,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import groupby, pairwise
+from itertools import groupby, pairwise, product
+from statistics import linear_regression
 
 from history.judge_links import is_quick
 from history.record import (
@@ -28,6 +29,8 @@ WARM_BYTES = 250
 SLOW_BATCH_BYTES, SLOW_BATCHES = (411, 2735), 5
 # Fewer such seconds in a row may be the gap between two steps.
 SLOW_SECONDS_MIN = 10
+# A tick or a look may be late by this share of the time between two batches.
+BEAT_TOLERANCE = 0.1
 BUSY_SHARE_MIN = 0.9
 # A guard is left within this time of falling silent, and that is noted a second later.
 CAUSE_SECONDS = 4
@@ -108,11 +111,9 @@ def alike(run: Timeline) -> Verdict:
         places = set(range(1, len(idle) - 1))
         for row in rows_on_amble(idle, busy):
             places -= set(row[1:])
-            spread = drift([(idle[at], busy[at]) for at in row])
-            verdict.require(
-                all(it <= most for it, most in zip(spread, SLOW_BATCH_BYTES)),
-                f"{lane} twins drift by {spread} B after {idle[row[0]].start:.1f}",
-            )
+            faults = ", ".join(faults_on_amble(idle, busy, row))
+            since = idle[row[0]].start
+            verdict.require(not faults, f"{lane} twins {faults} after {since:.1f}")
         for one, other in [(idle, busy), (busy, idle)]:
             for place in sorted(places):
                 second = one[place]
@@ -185,22 +186,38 @@ def rows_on_amble(idle: list[Second], busy: list[Second]) -> list[list[int]]:
     return [it for it in rows if len(it) >= SLOW_SECONDS_MIN]
 
 
-def drift(pairs: list[tuple[Second, Second]]) -> list[int]:
-    """By how much any link's lead over its twin's varies, up and down.
+def faults_on_amble(
+    idle: list[Second], busy: list[Second], row: list[int]
+) -> Iterator[str]:
+    """Compares each link's running totals with its twin's, up and down.
 
-    Links that keep one beat vary by one batch at most, since a look can fall between their ticks.
+    A look can fall between the twins' ticks, so the lead may vary by one batch.
+    But each link then still keeps its own beat, which one that follows demand does not (B4060).
     """
+    held = {at for at in row for it in (idle, busy) if is_held(it[at : at + 2])}
+    # What waits for a lost packet must have come by the next look.
+    places_down = [at for at in row if at not in held or at - 1 in held]
+    for link, (way, places) in product((0, 1), enumerate([row, places_down])):
+        batch, times = SLOW_BATCH_BYTES[way], [idle[at].end for at in places]
+        one, other = (
+            [it[at].totals[link][way] for at in places] for it in (idle, busy)
+        )
+        drift = spread([a - b for a, b in zip(one, other)])
+        if drift > batch:
+            yield f"drift by {drift:.0f} B"
+        least, most = sorted(off_beat(times, it) for it in (one, other))
+        if most > max(least, batch) + BEAT_TOLERANCE * batch:
+            yield f"are {least:.0f} and {most:.0f} B off their beat"
 
-    def spread(link: int, way: int) -> int:
-        leads = [
-            one.totals[link][way] - other.totals[link][way]
-            for one, other in pairs
-            # What comes down may be waiting for a lost packet. The next look must show it.
-            if way == 0 or not (one.unordered or other.unordered)
-        ]
-        return max(leads, default=0) - min(leads, default=0)
 
-    return [max(spread(link, way) for link in (0, 1)) for way in (0, 1)]
+def off_beat(times: list[float], totals: list[int]) -> float:
+    """How far the totals stray from an even rate. On a steady beat that is under one batch."""
+    rate = linear_regression(times, totals).slope
+    return spread([total - rate * time for time, total in zip(times, totals)])
+
+
+def spread(values: list[float]) -> float:
+    return max(values) - min(values)
 
 
 def is_among(second: Second, near: list[Second], ways: Iterable[int] = (0, 1)) -> bool:
@@ -219,8 +236,12 @@ def is_evened_out(two: list[Second], others: list[Second]) -> bool:
     received, usual = (sum(it.moved[1] for it in side) for side in (two, others))
     # No more than one second is allowed.
     slack = SECOND_TOLERANCE * usual / 2 + WARM_BYTES
-    is_held = two[0].unordered and two[0].moved[1] < two[1].moved[1]
-    return bool(is_held and abs(received - usual) <= slack)
+    return is_held(two) and abs(received - usual) <= slack
+
+
+def is_held(two: list[Second]) -> bool:
+    """Whether the first of two seconds lost a packet, and received less than the next."""
+    return two[0].unordered > 0 and two[0].moved[1] < two[-1].moved[1]
 
 
 def fast_seconds(run: Timeline, join: Event) -> list[Second]:

@@ -292,13 +292,19 @@ def with_twins(
     return sound() | twins(busy, idle)
 
 
-def on_amble(extra: Callable[[int], tuple[int, int]] = lambda _: (0, 0)) -> Record:
-    """Twins on the beats of `pocket` and `amble`, the busy one's ticks 60 ms after the other's.
+def on_amble(
+    extra: Callable[[int], tuple[int, int]] = lambda _: (0, 0),
+    *,
+    apart_ms: int = 60,
+    lossy: range = range(0),
+) -> Record:
+    """Twins on the beats of `pocket` and `amble`, the busy one's ticks `apart_ms` after the other's.
 
     `extra` gives how many batches its visit has had beyond those, up and down.
+    Its line loses a packet in each of the `lossy` seconds.
     """
     record = sound()
-    for client, late_ms in [("i", 0), ("b", 60)]:
+    for client, late_ms in [("i", 0), ("b", apart_ms)]:
         for at in range(616):
             steady, visit = ((at * 1020 + 9000 - late_ms) // it for it in (625, 400))
             up, down = extra(at) if client == "b" else (0, 0)
@@ -306,7 +312,17 @@ def on_amble(extra: Callable[[int], tuple[int, int]] = lambda _: (0, 0)) -> Reco
             links[LINK][:2] = [900_000 + 343 * steady, 9_000_000 + 2735 * steady]
             if FAST_LINK in links:
                 links[FAST_LINK][:2] = [411 * (visit + up), 2631 * (visit + down)]
+                links[FAST_LINK][2] = sum(client == "b" and it <= at for it in lossy)
     return record
+
+
+def leading(batches: int, when: Callable[[int], bool], lost: int = 0) -> Record:
+    """Twins in step, but the busy one has had so many more batches at some looks.
+
+    From the 90th second on, its line loses a packet in each of `lost` seconds.
+    """
+    lossy = range(90, 90 + lost)
+    return on_amble(lambda at: (0, batches * when(at)), apart_ms=0, lossy=lossy)
 
 
 def held_up(first: int, second: int, *, is_lost: bool = True) -> Record:
@@ -595,6 +611,15 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "on amble it sends one more": on_amble(lambda at: (at >= 90, 0)),
         "on amble it gets one less": on_amble(lambda at: (0, -(at >= 90))),
         "on amble two come early": on_amble(lambda at: (0, 2 * (at == 90))),
+        "on amble four come early with a loss": leading(4, lambda at: at == 90, 1),
+        "on amble ten losses hide a lead": leading(2, lambda at: 90 <= at < 100, 10),
+        "on amble two are held for two looks": leading(
+            -2, lambda at: at in (90, 91), 2
+        ),
+        "on amble two are late with no loss": leading(-2, lambda at: at == 90),
+        "on amble it leads twice for long": leading(1, lambda at: at // 100 in (1, 3)),
+        "on amble it leads every other 3 s": leading(1, lambda at: at // 3 % 2 == 1),
+        "on amble it gets one more in step": leading(1, lambda at: at >= 90),
         "bytes come late with no loss": held_up(-115_000, 115_000, is_lost=False),
         "bytes come early": held_up(115_000, -115_000),
         "a loss hides more bytes": held_up(-19_000, 115_000),
@@ -961,6 +986,13 @@ class JudgeTest(unittest.TestCase):
 
     def test_b3801_a_look_may_fall_between_the_twins_batches_on_amble(self) -> None:
         self.assertNotIn("R7", broken(on_amble()))
+
+    def test_twins_ticks_may_be_any_time_apart_on_amble(self) -> None:
+        for apart_ms in 0, 200, 350:
+            self.assertNotIn("R7", broken(on_amble(apart_ms=apart_ms)))
+
+    def test_a_lost_packet_may_hold_batches_up_for_one_look_on_amble(self) -> None:
+        self.assertNotIn("R7", broken(leading(-2, lambda at: at == 90, 1)))
 
     def test_twins_may_be_a_moment_apart(self) -> None:
         self.assertEqual(broken(with_twins(fast_for(601))), [])
