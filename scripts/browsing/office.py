@@ -61,6 +61,22 @@ def the_marks_of_a_preview_follow_the_language(desk: Desk) -> None:
     choose(tab, "en")
 
 
+def b4062_a_snippet_keeps_its_authors_words(desk: Desk) -> None:
+    tab, own = desk.tab, "[note 1] Orlov [deleted: as typed]"
+    for name in "a.txt", "b.csv", "c.html":
+        desk.write(f"noted/{name}", own.encode())
+    publish(desk, "noted", ["report.docx"])
+    choose(tab, "fa")
+    tab.fill("#filter", "Orlov")
+    tab.press(Keys.ENTER)
+    tab.until(f"{every('.snippet:has(mark)')}.length == 4")
+    snippets = tab.texts(".snippet")
+    assert snippets.count(own) == 3, snippets
+    # A preview has "Orlov[footnote 1]" here, which a snippet would leave in English.
+    tab.shows(".snippet", "We paid Viktor Orlov in March.")
+    choose(tab, "en")
+
+
 def an_office_sheet_shows_each_value_at_its_address(desk: Desk) -> None:
     tab, names = desk.tab, ["fees.xlsx", "fees.ods", "fees.xls"]
     publish(desk, "books", names)
@@ -86,6 +102,7 @@ SUITES = [
         [
             an_office_table_has_each_figure_under_its_heading,
             the_marks_of_a_preview_follow_the_language,
+            b4062_a_snippet_keeps_its_authors_words,
             an_office_sheet_shows_each_value_at_its_address,
         ],
     )

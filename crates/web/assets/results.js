@@ -2,7 +2,6 @@
 
 import { call } from "./api.js";
 import { joined, t } from "./language.js";
-import { marker } from "./marks.js";
 import { append, fill, foreign, make } from "./view.js";
 import { lineRate } from "./waits.js";
 
@@ -40,10 +39,10 @@ export async function moreResults({ item }, listing, row, signal) {
   });
 }
 
+/** Searched text leaves out a preview's marks, so what looks like one in a snippet is not translated. */
 function showSnippet({ file, line }, [before, match, after, ...aboutMail]) {
   file.sought = match;
-  const draw = marker();
-  fill(line, ...draw(before), ...(match ? [make("mark", {}, match), ...draw(after)] : []));
+  fill(line, before, ...(match ? [make("mark", {}, match), after] : []));
   if (aboutMail.length > 0) line.prepend(make("strong", {}, ...aboutMail.flatMap((it) => [" · ", foreign(it)]).slice(1)), make("br"));
 }
 
