@@ -123,7 +123,7 @@ pub fn run(command: Command) -> Result<()> {
                 FeedRequest::Post { feed, title, key, replaces, copies, despite_gaps, stand_out };
             let (number, release_time) = posted(ask(&home, post)?)?;
             eprintln!(
-                "Saved. Its edition, from which followers see it, is {}.",
+                "Saved. Its release time, from which followers see it, is {}.",
                 date(release_time)
             );
             Ok(writeln!(io::stdout(), "{number}")?)
