@@ -8,3 +8,5 @@ So a spy can give a keeper a block under its second newest round. When that clai
 **Why it is faint.** The keeper must have no older claim left, which takes a disk of over 60%. The offer goes to one random holder, or a few, so spies miss most. Seeing one only rules that keeper out.
 
 **Also.** The next keeper counts the copy against the former keeper's operator. So invented blocks that are handed on use an honest operator's share (C8), at one copy for each saved block that pushes one out.
+
+**Not fixed.** [The manual](../../docs/reference/spare-copies.md#what-defeats-them) and the known issues state it.
