@@ -59,6 +59,16 @@ One courier's read among 450 simulated servers, 72 ms round trips, seeds 1 to 3:
 **At full size it passes.** On 524657ab, which has the longer burst and neither of these changes, `b1800_unread_files_…_3000_full_servers` gave 19 s for 100 KB and 38 s for 20 MB. That is its one seed, and it was not run again with them.
 With that commit's release build, `scripts/aimed_raid.py` on 300 real servers gave 15 s and 30 s, in one run on a loaded machine. Blocks filled 54% of the slots, and had 2.45 spare copies.
 
+**Again before the release,** one run each, in test builds on a loaded machine:
+
+| Fleet and build | 100 KB | 20 MB |
+|---|---|---|
+| 3,000 simulated, seed 1, 8356e046 with B3802's thirds | 13 s | 28 s |
+| 3,000 simulated, seed shifted by 1, e2120973 (the slower, longer `sprint`) | 13 s | 45 s |
+| 300 real, e2120973. 53% full, with 2.52 spare copies | 9 s, with 12 columns gone | 38 s, with 14 |
+
+At 55% full, `raid_odds.py` hid 4 GB in none of 300 trials, with no spies or 150.
+
 ## Why the rests of B3160 and B3161 stay
 
 Written by a model, for a second reader to judge.

@@ -47,21 +47,21 @@ Only the draw changes. Keepers take, keep and show any copy as before, so none t
 With thirds, a full fleet still had blocks with one copy. Their keepers were up to 66% full, and had no third copy left to give up. Such a keeper now reads a needed copy before it erases it, and offers it to others (`spares/handing_on.rs`).
 They take it only into empty room, or for a third copy. The receiver learns who kept it before, and no longer does. Writes of missing copies skip this, so repair's deadline does not pay for it.
 
-| Build | Simulator: under three at 25% full, and under two at 55% | `quiet`, of 720 and 3,120 blocks: the same, and after a restart |
+| Build | Simulator: under three at 25% full, and under two at 55% | `quiet`, of 720 and about 3,100 blocks: the same, and after a restart |
 |---|---|---|
 | Before | 39 and 57 | 55 and 48 |
 | Thirds | 0 and 40 | 0, 10 and 5 |
 | And handing on what publishes push out | 0 and 16 | Not run |
-| **And what moves push out** | 0 and 4. Ten minutes later 0, on three seeds | Not run yet |
+| **And what moves push out** | 0 and 4. Ten minutes later 0, on three seeds | 0, 4 and 0 |
 
 **A wrong guess:** that publishes did the evicting. They stop at 55% of each disk, and go to fallbacks. The moves that follow take the rightful holder past that.
-The last four blocks had two keepers, of which one was also such a fallback until its move was done.
+The last four blocks, in both columns, had two keepers, of which one was also such a fallback until its move was done. `quiet` reads the disks before that, so **it still reports SPARES as broken.** The simulator's test waits for the moves.
 
 ## Left
 
 - Among over 300 holders, 3/*n* of the blocks have two copies in place of three, and 1/*n* have one in place of two. For 2,000 that is 0.15% and 0.05%.
-- While a keeper also holds the block as a fallback, its spare copy adds nothing.
+- While a keeper also holds the block as a fallback, its spare copy adds nothing. Not tried: a keeper turns down a block that it has saved, and hands on its copy of one that it saves later.
 - "Half of the slots" goes by each keeper's own disk. One that is fuller turns a third copy down, or a new block would have more than an old one (R2).
 - A copy that waits to be handed on is lost in a restart, or if 256 wait already.
 
-**Tests.** `raids::room::b3802_…` is the simulator's column. `b1804_…` now allows no short block, and had 9 before.
+**Tests.** `raids::room::b3802_…` is the simulator's column, and leaves 38 blocks short if nothing is handed on. `b1804_…` now allows no short block, and had 9 before.

@@ -123,12 +123,12 @@ The release build of 8356e046 had four cores to itself, on a machine whose other
 | 2 | **31.3** | 12.8 s, 31 s |
 | 3 | **32.7** | 13.5 s, 26 s |
 
-So the miss was not the load's, as we had guessed.
+So the miss is not only the load's. These runs came before `sprint` was slowed and lengthened.
 
 **Trace of the first.** Each survivor must receive about 49 MB in the 298 s after the verdict, which is 165 KB/s. Ports sent about 355 KB/s of their 400, with steady lanes at 95 and reads at 60 to 140.
 
 - Loans ended 25 s after the verdict, and then came back at 10 to 35 KB/s for each holder. Repair took 110 s to pass 170 KB/s, and then kept between 150 and 210.
-- Moves from fallbacks took 2,400 of the 27,400 blocks that were sent, most of them in the last 45 s. The last missing copies waited in a few queues meanwhile.
+- Moves from fallbacks took 2,400 of the 27,400 blocks that were sent, most of them in the last 45 s.
 
 Neither is enough alone for a sure pass, and nothing was changed. Lending less changes links' rates, so its hiding must be scored first.
 
