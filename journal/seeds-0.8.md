@@ -15,7 +15,7 @@ A model that wrote none of the code ran these, on a machine with three to six ti
 | 10,000,000,000 | 44 | 20 | 0 | 25 |
 | 20,000,000,000 | 54 | 22 | 1 | 18 |
 
-None lost data or gave wrong bytes. In 20800100104 a gang made three publishes fail: [B4020](bugs/b4020-a-parked-stripe-fails-a-publish.md), which is open.
+None lost data or gave wrong bytes. In 20800100104 a gang made three publishes fail: [B4020](bugs/b4020-a-parked-stripe-fails-a-publish.md), since fixed.
 
 ## Reproductions
 

@@ -736,7 +736,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [K4, K8, K9, K13, K21 and K61](k61-what-could-not-be-shown.md): what could not be shown again
 - [B3760](b3760-a-headline-counted-too-late.md): the headline benchmark could begin to count too late
 - [B3900](b3900-room-kept-for-a-greedy-address.md): a guard kept room for a greedy address, and slowed another's visit
-- [B4020](b4020-a-parked-stripe-fails-a-publish.md): on a far network, a parked stripe fails the publish (open)
+- [B4020](b4020-a-parked-stripe-fails-a-publish.md): on a far network, a parked stripe failed the publish
 - [B3740](b3740-a-guards-purses-earn-too-much.md): a guard's purses earn more than its plan
 - [B3980](b3980-a-repeat-is-told-full.md): a repeated publish was told "full" for what it had already stored
 - [B3981](b3981-a-minute-lost-at-a-holds-end.md): a publish that met a hold's end lost a minute

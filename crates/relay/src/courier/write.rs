@@ -58,9 +58,9 @@ const BUSY_RETRY: Duration = Duration::from_millis(250);
 const FULL_FOR: Duration = Duration::from_secs(1);
 const FULL_MAX: usize = 4096;
 /// Asking distant holders one by one can outlast the errand. A search that many of them have
-/// turned away says "full" after this long, or the client would not learn why it failed.
+/// turned away says "full" or "not found" after this long, or the client would not learn why.
 const SEARCH_MAX: Duration = ANSWER_WITHIN.saturating_sub(Duration::from_secs(1));
-const MANY_FULL: usize = 2 * COPIES;
+const MANY_REFUSALS: usize = 2 * COPIES;
 /// A holder that misses an abandonment frees the room a little later anyway.
 const ABANDON_CALL_MAX: Duration = Duration::from_secs(1);
 
@@ -270,7 +270,7 @@ impl StripeWrite<'_> {
         let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
         let (mut refusal, mut full, began) =
             (Refusal::Unreachable, BTreeSet::new(), Instant::now());
-        let mut is_far = false;
+        let (mut is_far, mut disowned_by) = (false, 0);
         loop {
             let signers = placement.choose(|it| signed.contains_key(&it.id()));
             if signers.len() == COPIES {
@@ -289,8 +289,12 @@ impl StripeWrite<'_> {
                     met_full: !full.is_empty(),
                 });
             }
-            if full.len() >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
+            if full.len() >= MANY_REFUSALS && began.elapsed() >= SEARCH_MAX {
                 return Err(Refusal::Full);
+            }
+            // Nobody vouches for the block, as when liars have parked it. Only a new upload helps.
+            if disowned_by >= MANY_REFUSALS && began.elapsed() >= SEARCH_MAX {
+                return Err(Refusal::NotFound);
             }
             // A holder that is merely slow keeps its turn: another copy would only add to the load.
             let is_sound = |id: &ServerId| {
@@ -352,6 +356,7 @@ impl StripeWrite<'_> {
                 Ok(Some((id, Err(Failure::Theirs(theirs))))) => {
                     failed.insert(id);
                     full.extend((theirs == Refusal::Full).then_some(id));
+                    disowned_by += usize::from(theirs == Refusal::NotFound);
                     if theirs != Refusal::Unreachable {
                         refusal = theirs;
                     }

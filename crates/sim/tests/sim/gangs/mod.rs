@@ -14,7 +14,7 @@ use shelf_client::{
 use shelf_format::{FileKey, feed::FeedSecret};
 use shelf_net::{lane::Lane, roster::House};
 use shelf_sim::{
-    Cluster, ClusterSpec, World,
+    Cluster, ClusterSpec, Conditions, World,
     cluster::{SimClient, addresses, lasting_courier},
     scenario::{FIRST_GANG_SEED, Gang, Scenario, Trick},
 };
@@ -53,7 +53,12 @@ async fn assert_outlast(cluster: &Cluster, gang: &Gang, files: &[(FileKey, Bytes
 
 /// Publishes until the gang has parked an upload, or the randomizers from before it are used up.
 fn publish_through_a_gang(trick: Trick, lane: Lane) {
+    publish_through_a_gang_under(Conditions::default(), trick, lane);
+}
+
+fn publish_through_a_gang_under(conditions: Conditions, trick: Trick, lane: Lane) {
     World::run(1, async |world| {
+        world.set_conditions(conditions);
         let cluster = start(&world, 30);
         let client = cluster.client(lane).await;
         let gang = start_gang(&cluster, &client, trick).await;
@@ -89,6 +94,14 @@ fn b3001_a_prepared_randomizer_destroys_no_file() {
 #[test]
 fn b3001_a_prepared_randomizer_that_is_withheld_is_replaced() {
     in_parallel(LANES, |lane| publish_through_a_gang(Trick::OffersAndWithholds, *lane));
+}
+
+/// An honest seal has no time to go from holder to holder until it meets the courier's friends.
+#[test]
+fn b4020_a_parked_stripe_fails_no_publish_on_a_far_network() {
+    let [delay, spread] = [70, 50].map(Duration::from_millis);
+    let far = Conditions { delay, spread, ..Conditions::default() };
+    publish_through_a_gang_under(far, Trick::ParksUploads, Lane::Desk);
 }
 
 /// The run that seals knows nothing of who stored the stripes.
