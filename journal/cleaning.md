@@ -61,6 +61,8 @@ A release build on eight calm cores, with 1.05 GB of H.264, seven runs alternate
 
 So the load was not the cause, and `clean` is within 5% of its floor. Nothing was changed. Only another hash would meet the mark here, or a disk that copies under about 2 GB a second (calculated).
 
+Seven more runs on three cores gave 0.94 s against 0.39, or **2.4 times,** in 28 MB. `openssl dgst -sha256` took 1.09 s for the same file.
+
 ## The summary
 
 36 photos and videos gave 458 lines, with the positions in the middle. The summary now tries three levels, and takes the first that fits 22 rows of 100 columns: every list, two items of each, or values of only the worst kinds. These files take 19 lines. `--dry-run` prints that screen and then every list, since it is documented to show all.

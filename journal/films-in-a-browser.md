@@ -62,3 +62,16 @@ Ten minutes, by `wide_area -- scripts/page.py --core N --raids watch`: 30 server
 - The first two rows count what the page of the seeks had left in memory, so the script now plays first. The third also had the saves' freeing off, which a film does not use.
 - **Freeing buffers at once took more memory,** against our guess. It is in b8146ec0, and c4633366 removes it. The likely cause is that large garbage is what brings on a collection of the rest.
 - The stalls that were placed came 100 to 220 s into the film, when minutes of it should be in hand. The last two rows ran together, and had theirs in like pairs. So we suspect the processor, but the mark of none is missed. A film of 1 GB was not run.
+
+### On calm cores, with a burst of two minutes
+
+The same command, with servers of the `dev` profile on three calm cores and the browser on a fourth. The visit had 576 KiB/s and then 280, and the site had the fix of [B3982](bugs/b3982-freed-buffers-stay-in-chromium.md).
+
+| Run | First frames | Slowest seek | Stalls when played through | Memory |
+|---|---|---|---|---|
+| 1 | 2.5 and 2.4 s | 3.0 s | **2,** of 0.8 s in all | 226 MB |
+| 2 | 2.3 and 2.3 s | 3.5 s | **1,** of 0.3 s | 226 MB |
+
+The stalls in mid-film are gone. From the second minute on, about 30 MB were in hand, which is two minutes of film, and that grew. The load and the timetable changed together, so we do not know which had caused them.
+
+**The mark of no stall is still missed.** All three came in the film's first second, with nothing buffered: the browser starts on the first fragment of 0.25 s. Holding the start until a second or two is buffered should cure that, and the first frame has 2.5 s to spare. It was not built. A film of 1 GB was still not run.

@@ -28,7 +28,7 @@ Its draw is apart from the visit's, since the guard sees these middles, and must
 
 ## What failed
 
-- **A publish failed at a hold's end.** Stripes that were made for a whole upload cannot go up on `reader`. They are now shipped in parcels after all.
+- **A publish failed at a hold's end.** Stripes that were made for a whole upload cannot go up on `reader`. They are now shipped in parcels after all, [at first a minute late](bugs/b3981-a-minute-lost-at-a-holds-end.md).
 - A fetch's window was fixed by the lane that it began on. One that would outlast a mark now gets a window for `field`.
 
 ## What is left

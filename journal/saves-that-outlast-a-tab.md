@@ -52,6 +52,20 @@ Later runs had one core, and files that are partly zeros, to fit a small network
 In the third, the browser's process grew by the 128 MiB that stay in memory. The renderer grew by 220 MB meanwhile, and then fell by 160 at once, so the peak is garbage. A film took less when its buffers were [not freed by hand](films-in-a-browser.md#figures). The same for this save gave 446 MB, which is no gain.
 The kept gigabyte went at only 0.6 MB/s, on a busy disk.
 
+That garbage was [our own way of freeing buffers](bugs/b3982-freed-buffers-stay-in-chromium.md). With its fix, one run each, and all exact:
+
+| `scripts/page.py memory` | Before | After |
+|---|---|---|
+| Chromium on one core, `1000 --noise 15` | 643 | **306,** against a mark of 300. 138 of them are the part that stays in memory |
+| Chromium, `200 --noise 30 --kept --lane desk` | 257 | 71, from an empty tab that was 35 larger |
+| Firefox, `160 --noise 5 --lane desk` | 413 | **400** |
+| Firefox, `250 --noise 10` | 537, in 11 s | **510,** in 15 s |
+| WebKit, `160 --noise 5 --lane desk` | 456 | **405** |
+| WebKit, `250 --noise 10` | 969 | **845** |
+
+Firefox and WebKit grow mostly near the end, which was not traced. On overloaded cores neither had finished the 250 MB on `newsroom` after four minutes. That was not tried without the fix.
+The kept gigabyte was stopped after five minutes, on a disk that had filled. It had stayed under 380 MB in all, or about 130 above an empty tab.
+
 ## Reloads and an outage
 
 `scripts/page.py --core N --raids resume 200`, on `desk` at 80 ms: two reloads, and a minute offline that ends with a new address. The file was exact after 490 s, against a floor of 441, and the save was given 0.84% twice. That leaves out what the client had read ahead at each reload.

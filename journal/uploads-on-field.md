@@ -12,6 +12,19 @@ Each figure is of one run, on 24 cores with a load of 80 to 280. "Before" is a r
 
 The long run paid 191.5 MiB for 190.7, so nothing was paid twice. At its very end it was told that the network was full. That had room for only a fifth more than the file, and the machine had just run out of memory. We did not trace which it was. The script now leaves half as much again. With that, 30 MB went through the same dropout to an exact file in 6.6 minutes, and paid 29 MiB for 28.6.
 
+## On calm cores
+
+A release build of 8356e046, on four cores that were mostly a quarter busy, and for some minutes shared with timings of a browser. One run each, and every file was exact.
+
+| | Mark | Took | |
+|---|---|---|---|
+| 200 MB, with the dropout | 32 min | **32.9 min,** with a key, for 191.5 MiB | Missed. The dropout and the repeat's checks take over two minutes, and short tails end idle |
+| The same with only a fifth of the room to spare, on loaded cores | | 33.8 min, with a key | |
+| Twenty photos: median, 18th and worst | 25 s | **25.2,** 29.7, 34.5 s | Missed. The best took 21 s, and the rest probably waited for a tail |
+
+So the earlier network had room enough, and our guess that it was too small was wrong. But by the end, restarts had made three quarters of the upload permanent, and a repeat at that point is told "full" ([B3980](bugs/b3980-a-repeat-is-told-full.md)).
+A second outage, when the machine ran out of memory, would have caused that repeat. We have no log of that run, so this is an inference. The bug was shown and fixed in the simulator, and neither run above had the fix.
+
 ## What was changed
 
 - **`--lane field` did not start at all** ([B3700](bugs/b3700-a-client-on-field-never-answers.md)).
