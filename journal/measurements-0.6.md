@@ -185,3 +185,50 @@ A transfer fails after 90 s of silence. [With eight cores to itself](measurement
 
 - **`wide_area` needs calm cores.** At a load of 100 its threads waited 130 s for each 3 s that they ran, round trips grew to 3 s, and fetches failed on both versions. No figure here is from such a run.
 - **Our first visitor in `versus.py` took 31 s over 1 MB.** It had a pass, and such a client's visit is only cover.
+
+## The tables that the manual had until 0.8
+
+### A visit
+
+These have 60 servers, 80 ms round trips and repeated raids. No fetch failed.
+**Add about 0.25 s for each of a visitor's round trips on this page, or 0.5 s for 1 MiB,** since the usher [keeps cells](../docs/reference/protocol.md#the-usher) and 0.6's did not.
+
+| Seconds | Target | 0.6 | 0.5 | 0.5 with `--no-steady` |
+|---|---|---|---|---|
+| 1 MiB in the first two minutes: median | 2 | **2.3** | | 2.2 to 2.3 |
+| Its p99 | 4 | **5.6 to 6.1** | | 3.7 to 4.3 |
+| 1 MiB from the launch: median | 5 | **5.7** | | |
+| Among 50,000 feeds, a recent title from the launch: median / worst | 5 | 3.2 / **5.6** | | |
+| *By commands:* | | | | |
+| `client start`, then 1 MiB: median | 5 | **6.5 to 6.6** | 36 to 37 | 4.6 |
+| 1 MiB at any time in ten minutes: median | 5 | **14 to 17** | 33 | 33 |
+| Ten feeds' titles from the launch: median | | 3.8 to 3.9 | 124 to 131 | 3.9 to 4.0 |
+| Their p99 | 5 | **7.6 to 16** | 133 to 169 | 9.3 to 26 |
+| 50 KB on `pocket`, over ten minutes: median | 5 | **13 to 14** | 14 | 13 to 14 |
+| In its first two minutes | 5 | 4.2 to 5.0 | 14 to 15 | 3.9 to 4.0 |
+
+The first four rows are from `bench --mode visits`. The rest are from `scripts/visitors.py`, on a crowded machine.
+There, **0.6's ten-minute visits were slow from their start in two runs of three**. In two short runs on a calm machine they were not, so "any time" may be too high.
+
+`scripts/interfaces.py` times each feature for a visitor, with the same delay and no raids. Publishers are on `newsroom`, with no delay.
+
+| Seconds, small / large input | Command | SDK | Page | Browser |
+|---|---|---|---|---|
+| Save 10 KB / 20 MB | 1.1 / 27 | 1.1 / 28 | 2.9 / 27 | 3.3 / 29 |
+| Publish 30 / 4,666 files (174 MB) | 1.2 / 12 | 1.0 / 10 | 1.6 / 12 | |
+| List their top folder | 2.6 / 2.2 | 2.3 / 2.2 | 2.8 / 2.3 | 3.1 / 2.2 |
+| Search them, with ten snippets | 7.0 / 10 | 5.3 / 8.9 | 12 / 16 | 12 / 14 |
+| Open one in a zip of them (target: 5) | 3.1 / **7.9** | 3.4 / **7.8** | 3.7 / **7.8** | 4.1 / **7.5** |
+
+This table, the browser's waits and the search of a large leak are of builds that took about a second longer over 1 MiB, and whose page fetched fewer snippets at once.
+
+### In a browser
+
+`scripts/tab.py time` holds Chromium to one core and 20 Mbit/s, with 80 ms round trips and 90 servers. 0.5 has no browser reader.
+
+| | Target | 0.6 |
+|---|---|---|
+| From a link to 1 MiB saved, on a first visit: median | 8 s | **9.2 s** |
+| With the site cached, against the program | 1 s more | 8.0 against 7.0 s |
+| The first download, with 3,000 servers in the roster | 1.5 MB | 1.3 MB |
+| Memory to save 1 GB (`scripts/page.py memory`) | 300 MB | **481 MB** |

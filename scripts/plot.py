@@ -96,13 +96,19 @@ class Picture:
         (FOLDER / f"{name}.svg").write_text("\n".join([head, *self.parts, "</svg>\n"]))
 
 
-def sizes() -> None:
+def waits() -> None:
+    """The files are the two curves that `waits_report.py` prints, for each version."""
     picture = Picture()
-    labels = {1e4: "10 KB", 1e5: "100 KB", 1e6: "1 MB", 1e7: "10 MB", 3e7: "30 MB"}
-    up = Axis({it: f"{it} s" for it in (0.3, 1, 3, 10, 30, 100, 400)}, is_log=True)
-    title = "Median wait by file size, with 80 ms round trips and raids"
-    picture.add(title, read("sizes"), Axis(labels, is_log=True), up, 270)
-    picture.save("sizes")
+    up = Axis.reaching(18, " s")
+    minutes = Axis({it: str(it) for it in range(1, 11)})
+    title = "The wait for a document, by the minute of the visit"
+    picture.add(title, read("minutes"), minutes, up, 170)
+    labels = {30: "30 KB", 100: "100 KB", 300: "300 KB", 1049: "1 MiB"}
+    sizes = Axis({float(kb): label for kb, label in labels.items()}, is_log=True)
+    picture.add(
+        "The same, by the largest size in each group", read("sizes"), sizes, up, 170
+    )
+    picture.save("waits")
 
 
 def rush() -> None:
@@ -125,5 +131,5 @@ def rush() -> None:
 
 
 if __name__ == "__main__":
-    sizes()
+    waits()
     rush()
