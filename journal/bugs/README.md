@@ -745,6 +745,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B4061](b4061-handing-on-hints-at-a-keeper.md): handing on is a faint sign of who keeps a block (open)
 - [B4062](b4062-a-plain-snippet-is-translated.md): a snippet of plain text can have its own words translated
 - [B3983](b3983-a-lone-publish-is-told-busy.md): a publish with no rival was told that others had taken the room (open)
+- [B4141](b4141-hung-disks-outlast-a-seal.md): two hung disks can fail a publish (open)
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
