@@ -744,6 +744,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B4060](b4060-the-judge-misses-leads-on-amble.md): on `amble`, the judge misses leads that it used to catch
 - [B4061](b4061-handing-on-hints-at-a-keeper.md): handing on is a faint sign of who keeps a block (open)
 - [B4062](b4062-a-plain-snippet-is-translated.md): a snippet of plain text can have its own words translated
+- [B4140](b4140-the-checker-misses-a-proof.md): P7's checker misses a proof that follows a block on the same connection (open)
 - [B3983](b3983-a-lone-publish-is-told-busy.md): a publish with no rival was told that others had taken the room (open)
 - [B4141](b4141-hung-disks-outlast-a-seal.md): two hung disks can fail a publish (open)
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
