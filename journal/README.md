@@ -189,6 +189,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [measurements-0.3](measurements-0.3.md): The figures of 0.3.
 - [measurements-0.4](measurements-0.4.md): The figures of 0.4.
 - [measurements-0.6](measurements-0.6.md): Every run behind the figures of 0.6, beside 0.5, Tor and Tahoe-LAFS.
+- [interfaces-0.8](interfaces-0.8.md): The command, the SDK, the page and the site on new sizes, beside 0.7 and 0.6.
 - [scenarios-that-post](scenarios-that-post.md): Scenarios that post, pay and decide.
 - [public-mail-and-zips](public-mail-and-zips.md): Public mail and zips, against Python.
 - [what-0.7-costs-a-fetch](what-0.7-costs-a-fetch.md): The same waits as 0.6, and 5% more processor time.
