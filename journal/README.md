@@ -199,6 +199,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [outside-check-0.8-second](outside-check-0.8-second.md): The judge and an upgrade, after the carrier's changes.
 - [upgrade-to-0.8](upgrade-to-0.8.md): What 0.7 stored and documented, on 0.8.
 - [outside-check-0.8-third](outside-check-0.8-third.md): Raids again, the new features, and what nothing checks.
+- [outside-check-0.8-last](outside-check-0.8-last.md): Raids, the install and the upgrade, on the last build.
 - [raid-work](raid-work.md): A raid's work follows a holder's blocks, not the fleet.
 - [quick-checks](quick-checks.md): Check one area at a time.
 - [crates-by-role](crates-by-role.md): One crate for each role, and no code for peers that run 0.6.

@@ -276,7 +276,7 @@ As that verdict asks, the twins' machines now mix the world's seed into their ow
 The history judge compared twins second by second there, and raised false alarms. It now holds each link's running total to within one batch of its twin's ([B3801](bugs/b3801-one-batch-breaks-r7-on-amble.md)). Every earlier plant is still caught, and four new ones. A second reader found it [looser](#from-de258760-on).
 
 So each link must now also keep its own beat, and a loss excuses only a shortfall, for one look ([B4060](bugs/b4060-the-judge-misses-leads-on-amble.md)). The reader's four records are planted and caught, with three more. No older test changed, and the real records have the same breaches.
-It is still looser in one way: a single batch that one look sees just before it is due passes, where the old rule caught some. No second reader has checked this change.
+It is still looser in one way: a single batch that one look sees just before it is due passes, where the old rule caught some. A second reader's verdict is [below](#b4060-b4020-and-b4062).
 
 ### A burst of two minutes
 
@@ -371,3 +371,14 @@ The same reader read these, and ran none.
 | `stored::making`'s disks | **As strict.** They grew by about 80/55, as others did. The archives of older versions are unchanged, and so are their assertions |
 | `a_folder_that_is_kept_midway_…` waits until its save is kept† | **As strict.** It adds a wait for what the page itself reports, and every assertion stays |
 | The network, bookmark and day of scouting that 0.8 stored | **New** |
+
+### B4060, B4020 and B4062
+
+A model reader who wrote none of them read these at 6705a79a. Both new tests passed in the whole of `.ci/run`. Neither was run without its fix.
+
+| Change | Verdict |
+|---|---|
+| R7's judge on `amble` (B4060) | **Stricter than the judge that it replaced.** It leaves out only looks that were left out before, keeps the bound on drift, and adds a rule. No older plant or limit changed. Of 150 new random leads and lags, up and down, it caught 140, where 0d8c60ab caught 81 and the oldest judge 100. It missed none that either caught |
+| The same, against the oldest judge | **Looser in a second way†:** one twin's lost packet [excuses the other's lead](bugs/b4100-one-twins-loss-excuses-the-others-lead.md) for that look (B4100) |
+| `b4020_…` | **New, and sound.** It demands a key, that the gang did park a stripe, and the exact bytes after the gang has dropped it. The older tests keep their seed and assertions, and now set the default conditions explicitly. Seed 20800100104 fails on an earlier build of 0.8 and passes on 24cbdc95. No test pins that an honest outage causes no second upload |
+| `b4062_…` | **New, and sound.** In Persian, three snippets must equal their author's words, which hold two marks that the old code would translate. It also pins that an office file's snippet has no footnote mark |

@@ -747,6 +747,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B4140](b4140-the-checker-misses-a-proof.md): P7's checker misses a proof that follows a block on the same connection (open)
 - [B3983](b3983-a-lone-publish-is-told-busy.md): a publish with no rival was told that others had taken the room (open)
 - [B4141](b4141-hung-disks-outlast-a-seal.md): two hung disks can fail a publish (open)
+- [B4100](b4100-one-twins-loss-excuses-the-others-lead.md): on `amble`, the judge lets one twin's lost packet excuse the other's lead (open)
+- [B4101](b4101-a-repeated-post-gives-up-its-turn.md): a post that is repeated at once can lose its turn, and pay twice for its pages (open)
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
