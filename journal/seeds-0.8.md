@@ -1,10 +1,23 @@
 # Seeds and old reproductions on 0.8
 
-A model that wrote none of the code ran these, on a machine with three to six times as many runnable threads as cores. Neither commit is the last of 0.8, and 72ed4441 adds the two-minute burst.
+But for the first section, a model that wrote none of the code ran these, on a machine with three to six times as many runnable threads as cores. Neither commit is the last of 0.8, and 72ed4441 adds the two-minute burst.
 
-## Seeds
+## 5,000 seeds on the last code
 
-`seeds run`, from 800,100,000 and 800,100,100 above the start of each range on 8356e046, and from 800,200,000 above it on 72ed4441. **That is 798, where 5,000 are wanted.**
+`seeds run` on 24cbdc95, from 900,000,000 above the start of each range. **Nine failed.** None lost data or gave wrong bytes.
+
+| Range | Seeds | Failed |
+|---|--:|---|
+| 0 | 2,600 | |
+| 1,000,000,000 | 1,100 | 1900000010, where [the checker missed a proof](bugs/b4140-the-checker-misses-a-proof.md). And eight in which [hung disks failed a publish](bugs/b4141-hung-disks-outlast-a-seal.md): 1900000309, 363, 569, 665, 976, 996, 1015 and 1096 |
+| 2,000,000,000 | 1,000 | |
+| 9,000,000,000 | 80 | |
+| 10,000,000,000 | 150 | |
+| 20,000,000,000 | 70 | |
+
+## Earlier seeds
+
+`seeds run`, from 800,100,000 and 800,100,100 above the start of each range on 8356e046, and from 800,200,000 above it on 72ed4441. That makes 798.
 
 | Range | On 8356e046 | On 72ed4441 | Failed | Core-seconds each (20 seeds) |
 |---|--:|--:|--:|--:|
