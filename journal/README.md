@@ -169,7 +169,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [pinning-0.6](pinning-0.6.md): One small stored network holds 0.6's formats (B910).
 - [seeds-0.6](seeds-0.6.md): New seeds lose nothing, but 0.3% break the rules for a visitor's links.
 - [seeds-0.7](seeds-0.7.md): Half of those ranges again, with no such failure, and the old reproductions.
-- [seeds-0.8](seeds-0.8.md): One new seed of 798 fails a publish, and no old bug is back.
+- [seeds-0.8](seeds-0.8.md): Nine of 5,000 new seeds fail, with nothing lost, and no old bug is back.
 - [tests-changed-by-the-final-check](tests-changed-by-the-final-check.md): Each test that the last fixes changed, with a verdict.
 - [shorter-manual](shorter-manual.md): Say each fact once, and leave timers and postcard fields to the code.
 - [tests-changed-by-merging](tests-changed-by-merging.md): Each test that the redesigns of feeds, repair, the roster and the allowance changed.
@@ -201,6 +201,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [outside-check-0.8-third](outside-check-0.8-third.md): Raids again, the new features, and what nothing checks.
 - [outside-check-0.8-last](outside-check-0.8-last.md): Raids, the install and the upgrade, on the last build.
 - [raid-work](raid-work.md): A raid's work follows a holder's blocks, not the fleet.
+- [marks-0.8](marks-0.8.md): Every mark of 0.8, as met, missed or not run.
 - [quick-checks](quick-checks.md): Check one area at a time.
 - [crates-by-role](crates-by-role.md): One crate for each role, and no code for peers that run 0.6.
 

@@ -232,3 +232,39 @@ This table, the browser's waits and the search of a large leak are of builds tha
 | With the site cached, against the program | 1 s more | 8.0 against 7.0 s |
 | The first download, with 3,000 servers in the roster | 1.5 MB | 1.3 MB |
 | Memory to save 1 GB (`scripts/page.py memory`) | 300 MB | **481 MB** |
+
+### Steady readers, and what a reader costs
+
+| Added wait, seconds | Target | 0.6 | 0.5 |
+|---|---|---|---|
+| Median | | 0.34 | 0.25 to 0.26 |
+| p99 | 0.6 | **0.92 to 0.94** | 0.82 to 0.91 |
+| Worst | 3 | 2.3 to **3.3** | 1.4 to 1.7 |
+
+| All servers together | Target | 0.6 | 0.5 |
+|---|---|---|---|
+| A second of an idle `reader`: sent | 120 KB | 114 KB | 110 KB |
+| Its processor time | Half of 0.5's | **0.86 to 0.95 ms** | 0.87 to 0.88 ms |
+| A visit's MB: sent | | 3.7 MB | 3.0 MB |
+| Its processor time | 8 ms | **15 ms** | 24 to 25 ms |
+
+### Against Tor and Tahoe-LAFS
+
+All but our visitor ran at once, on loopback and on separate cores. Tor 0.4.9.11 had 15 relays, Tahoe-LAFS 1.20.0 had 10 servers at 3-of-10, and `scripts/versus.py` had 60 of ours.
+The peers get the better of Tor's two schedulers. Figures are medians, but Tahoe-LAFS's and the longest transfers are single runs.
+
+| Seconds | Tor | Tahoe-LAFS over Tor | 0.6 visitor | 0.6 steady | 0.5 steady | Steady lane |
+|---|---|---|---|---|---|---|
+| Fetch 10 KB | 0.05 | 0.12 | 0.35 | 0.60 | 0.4 to 0.5 | `reader` |
+| With the middle frozen | 10 | | 0.76 | 0.74 | 0.47 | `reader` |
+| With the guard frozen | 34 | | 1.9 | 2.4 | 2.0 | `reader` |
+| Fetch 1 MB | 0.14 | 0.21 | 1.5 | 31 | 31 | `reader` |
+| Fetch 100 MB | 3.9 | 17 | 124 | 2.5 | 1.9 | `archive` |
+| With a server frozen midway | Failed | 77 | 121 | 1.8 | 1.9 | `archive` |
+| Publish 1 MB | | 0.83 | | 2.8 to 4.8 | 2.7 | `desk` |
+| Publish 100 MB | | 51 | | 33 | 31 | `newsroom` |
+| A relay's processor time for 1 GB | 11 to 12 | | | 7 to 11 | 6 to 9 | `archive` |
+| An idle server's memory, MB | 68 | 91 | | 25 | 21 | |
+
+Our steady networks had eight cores and the others three, which may slow the peers' large transfers. Loopback flatters their small ones.
+The peers send next to nothing for an idle client. Tahoe-LAFS stores 3.3 bytes for each byte of a large file, and Lanternshelf 4.5.

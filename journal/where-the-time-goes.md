@@ -193,3 +193,23 @@ Most of the others were megabytes on `jog`. The 198 of those took 4.95, 5.33 and
 
 So 1.3 s stands between a usual megabyte and its floor, where the simulator has 0.4. Its head comes after 1.2 s, of a limit of 0.4: couriers and holders are cold. The slow ones met six couriers or more.
 Nothing that was tried closes that. What is left untried is longer tails at this size, scored for what a courier then sees, and keeping holders warm with a backoff.
+
+## Old and new in turn, over whole visits
+
+`waits.py here` among 60 servers, on a machine of 32 cores that was a quarter busy. 0.8 is the tree of 72ed4441 in the first two pairs, and 874dab91 in the third. No fetch failed.
+The third pair's host was busy: the machine waited 2,263 and 3,629 core-seconds for it, against 8 to 178 in the other runs.
+
+| Median / p99, s | Fetches a run | 0.7, three runs | 0.8, three runs | Mark |
+|---|--:|---|---|---|
+| Documents, over 570 s | 2,280 | 1.96 / 17.2; 2.01 / 16.6; 2.03 / 17.1 | 1.29 / 5.28; 1.29 / 4.84; 1.38 / 5.38 | p99 5.5: met |
+| 200 KB in the first step | 2,000 | 1.20 / 2.75; 1.20 / 2.38; 1.22 / 2.40 | 1.09 / 1.78; 1.09 / 1.87; 1.15 / 2.05 | 0.9: **missed** / 2.7: met |
+| 1 MiB from the launch | 1,000 | 6.26 / 14.4; 6.22 / 14.7; 6.28 / 14.2 | 5.99 / 10.4; 5.92 / 9.66; 6.13 / 10.2 | 3.5 / 7: **missed** |
+| 1 MiB in the ninth minute: median | About 25 | 15.5; 15.7; 15.7 | 4.55; 4.56; 4.57 | 4.5: **missed** |
+| 50 KB on `pocket` | 1,140 | 4.60 / 19.9; 4.59 / 18.1; 4.66 / 16.4 | 4.98 / 11.5; 4.97 / 11.9; 5.07 / 12.3 | 5 / 12: met twice |
+
+**The gain is nearly all in a visit's last five minutes.** Until then the versions' p90 is about the same. 0.7's p99 is 17 s here, where the mark was set against 27.
+**What got worse:** `pocket`'s median by 0.4 s, and the launch's p90 by 0.3 s in two pairs. The slowest single documents took 23, 10 and 18 s, against 25, 20 and 22.
+
+On that busy host, once each, steady readers' added wait was 0.34 / 1.01 / 3.6 s (median, p99, worst) against 0.33 / 0.97 / 1.7. One pair cannot tell whether it rose.
+A second of the burst cost servers 13.3 ms against 12.7, which is 20 ms for each MB against 13. An idle reader's cost 0.81 ms against 0.74.
+`versus.py --visitors` was stopped for time before its last cases, on both versions. 100 MB took 234 s against 115, since 0.7's burst had carried nearly all of it.
