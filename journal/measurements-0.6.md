@@ -248,7 +248,7 @@ This table, the browser's waits and the search of a large leak are of builds tha
 | A visit's MB: sent | | 3.7 MB | 3.0 MB |
 | Its processor time | 8 ms | **15 ms** | 24 to 25 ms |
 
-### Against Tor and Tahoe-LAFS
+### The peers, in short
 
 All but our visitor ran at once, on loopback and on separate cores. Tor 0.4.9.11 had 15 relays, Tahoe-LAFS 1.20.0 had 10 servers at 3-of-10, and `scripts/versus.py` had 60 of ours.
 The peers get the better of Tor's two schedulers. Figures are medians, but Tahoe-LAFS's and the longest transfers are single runs.

@@ -210,6 +210,6 @@ The third pair's host was busy: the machine waited 2,263 and 3,629 core-seconds 
 **The gain is nearly all in a visit's last five minutes.** Until then the versions' p90 is about the same. 0.7's p99 is 17 s here, where the mark was set against 27.
 **What got worse:** `pocket`'s median by 0.4 s, and the launch's p90 by 0.3 s in two pairs. The slowest single documents took 23, 10 and 18 s, against 25, 20 and 22.
 
-On that busy host, once each, steady readers' added wait was 0.34 / 1.01 / 3.6 s (median, p99, worst) against 0.33 / 0.97 / 1.7. One pair cannot tell whether it rose.
+With the host calm again, and once each, steady readers' added wait was 0.34 / 1.01 / 3.6 s (median, p99, worst) against 0.33 / 0.97 / 1.7. One pair cannot tell whether it rose.
 A second of the burst cost servers 13.3 ms against 12.7, which is 20 ms for each MB against 13. An idle reader's cost 0.81 ms against 0.74.
 `versus.py --visitors` was stopped for time before its last cases, on both versions. 100 MB took 234 s against 115, since 0.7's burst had carried nearly all of it.
