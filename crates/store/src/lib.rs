@@ -23,7 +23,7 @@ pub use page::StoreKey;
 pub use records::{RECORD_BYTES_MAX, RecordId, Records, RecordsHealth};
 pub use resize::{Resized, resize, resized_slots, slots_on, write_noise};
 pub use scan::{Survey, scan};
-pub use store::{SpareCopy, Store};
+pub use store::{Located, SpareCopy, Store};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {

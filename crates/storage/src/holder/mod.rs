@@ -249,9 +249,9 @@ impl Holder {
     }
 
     /// Raises or ends the alarm about writes.
-    pub fn note_write(&self, outcome: &Result<(), StoreError>) {
+    pub fn note_write<T>(&self, outcome: &Result<T, StoreError>) {
         match outcome {
-            Ok(()) => self.health.lock().wrote(),
+            Ok(_) => self.health.lock().wrote(),
             Err(StoreError::Io(error)) => self.health.lock().write_failed(error),
             Err(_) => {}
         }

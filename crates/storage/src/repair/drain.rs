@@ -4,6 +4,8 @@
 //! publish (R10). It removes a block only when three holders have just proved it, and only when no more
 //! can be handed over. A kill at any moment therefore costs only the time to ask again.
 
+mod erasing;
+
 use std::{
     collections::BTreeMap,
     future::ready,
@@ -28,6 +30,7 @@ use shelf_node::Node;
 use shelf_store::{Store, StoreError};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::erasing::HandedOver;
 use super::{
     Repair,
     calls::{BLOCKS_MAX, Drain, IsDraining, PROOFS_MAX, Prove, proof},
@@ -42,8 +45,6 @@ const BATCH_BLOCKS: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(24 * 3600);
 const RETRY_MIN: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// A batch whose proofs take longer, as when its blocks had to be sent again, is proved once more.
-const PROOFS_FRESH_FOR: Duration = Duration::from_secs(120);
 
 /// A guard's drain. It does nothing on a server of another house, or with an empty store.
 pub struct Drainer {
@@ -189,7 +190,9 @@ impl Drainer {
                     if self.store.unlisted() > 0 {
                         return Ok(false);
                     }
-                    return self.write(Store::clear).await.map(|()| true);
+                    let outcome = self.blocking(Store::clear).await;
+                    self.holder.note_write(&outcome);
+                    return outcome.map(|()| true);
                 }
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
@@ -209,13 +212,7 @@ impl Drainer {
         let handed_over = self.blocking(|store| store.positions(..)).await;
         for batch in handed_over.chunks(BATCH_BLOCKS).map(<[u64]>::to_vec) {
             let blocks = self.blocking(move |store| read(store, &batch)).await;
-            let mut proved = Vec::from_iter(blocks.iter().map(|it| it.address));
-            let asked_at = Instant::now();
-            let unproved = self.hand_over(blocks).await;
-            proved.retain(|it| unproved.iter().all(|(position, _)| *position != it.position()));
-            if !proved.is_empty() && asked_at.elapsed() <= PROOFS_FRESH_FOR {
-                self.write(move |store| store.remove_all(&proved)).await?;
-            }
+            self.erase(self.hand_over(blocks).await.0).await?;
         }
         let left = self.blocking(|store| store.positions(..)).await;
         self.left.store(left.len(), Relaxed);
@@ -228,7 +225,7 @@ impl Drainer {
         for (done, batch) in positions.chunks(BATCH_BLOCKS).enumerate() {
             let batch = batch.to_vec();
             let blocks = self.blocking(move |store| read(store, &batch)).await;
-            for (position, lacks_room) in self.hand_over(blocks).await {
+            for (position, lacks_room) in self.hand_over(blocks).await.1 {
                 left.push(position);
                 without_room += usize::from(lacks_room);
             }
@@ -245,8 +242,8 @@ impl Drainer {
         left
     }
 
-    /// Returns the blocks that lack three holders, and whether that is for want of room.
-    async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> Vec<(u64, bool)> {
+    /// Returns the blocks that have three holders. For each other, it says whether room is lacking.
+    async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> (Vec<HandedOver>, Vec<(u64, bool)>) {
         let roster = self.node.directory.current();
         let mut pending: Vec<Pending> =
             blocks.into_iter().map(|it| (it, BTreeMap::new())).collect();
@@ -281,14 +278,17 @@ impl Drainer {
                 }
             }
         }
-        let unfinished = |item: &Pending| {
+        let (mut handed_over, mut unfinished) = (Vec::new(), Vec::new());
+        for item @ (block, said) in &pending {
             let chosen = chosen(item);
-            let proofs = chosen.iter().filter(|it| item.1[&it.id()] == Standing::Proved).count();
-            let lacks_room =
-                chosen.len() < COPIES && item.1.values().any(|it| *it == Standing::Full);
-            (proofs < COPIES).then(|| (item.0.address.position(), lacks_room))
-        };
-        pending.iter().filter_map(unfinished).collect()
+            if chosen.iter().filter(|it| said[&it.id()] == Standing::Proved).count() == COPIES {
+                handed_over.push((block.clone(), chosen.into_iter().copied().collect()));
+            } else {
+                let is_any_full = said.values().any(|it| *it == Standing::Full);
+                unfinished.push((block.address.position(), chosen.len() < COPIES && is_any_full));
+            }
+        }
+        (handed_over, unfinished)
     }
 
     /// Asks one holder to prove as many blocks as fit in a call, after sending those that are marked.
@@ -332,16 +332,6 @@ impl Drainer {
             (index, standing)
         };
         (holder.id(), items.into_iter().map(judge).collect())
-    }
-
-    /// Changes the store. A failure raises the disk's alarm.
-    async fn write(
-        &self,
-        change: impl FnOnce(&Store) -> Result<(), StoreError> + Send + 'static,
-    ) -> Result<(), StoreError> {
-        let outcome = self.blocking(change).await;
-        self.holder.note_write(&outcome);
-        outcome
     }
 
     async fn blocking<T: Send + 'static>(

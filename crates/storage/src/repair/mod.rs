@@ -71,6 +71,8 @@ use crate::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy goes only within this time of asking for the oldest of its three proofs (C3).
+const ERASED_WITHIN: Duration = Duration::from_secs(2);
 /// Peers that one job calls at once.
 const FAN_OUT: usize = 32;
 

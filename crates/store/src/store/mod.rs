@@ -1,6 +1,7 @@
 //! Puts blocks in random slots, durably, and finds them again.
 
 mod hints;
+mod removal;
 mod spare;
 
 use std::{
@@ -18,7 +19,7 @@ use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use shelf_format::{BlockAddress, CheckedBlock};
 
 use self::hints::{HintPage, hint_of};
-pub use self::spare::SpareCopy;
+pub use self::{removal::Located, spare::SpareCopy};
 use crate::{
     Disk, StoreError, StoreKey,
     disk::{Device, lost_write},
@@ -559,12 +560,21 @@ impl Store {
         if slots.is_empty() {
             return Ok(());
         }
+        self.mark_free(writer, slots);
+        self.save_table(writer, slots.iter().copied().map(page_of))?;
+        self.erase_slots(writer, slots)
+    }
+
+    /// Frees slots in memory alone.
+    fn mark_free(&self, writer: &mut Writer, slots: &[u32]) {
         for &slot in slots {
             self.load_hints(writer, slot as usize);
             self.index.write().set_entry(slot, FREE);
         }
         writer.free.extend(slots.iter().filter(|slot| !self.layout.is_for_hints(**slot)));
-        self.save_table(writer, slots.iter().copied().map(page_of))?;
+    }
+
+    fn erase_slots(&self, writer: &mut Writer, slots: &[u32]) -> io::Result<()> {
         for &slot in slots {
             self.volume().erase(slot, &mut writer.rng)?;
             if self.layout.is_for_hints(slot) {
@@ -580,15 +590,26 @@ impl Store {
         writer: &mut Writer,
         pages: impl IntoIterator<Item = usize>,
     ) -> io::Result<()> {
-        let (volume, pages) = (self.volume(), BTreeSet::from_iter(pages));
-        let entries = |page| self.index.read().entries(volume.slots_of(page));
-        for &page in &pages {
-            volume.write_table_page(page, &entries(page), &mut writer.rng)?;
-            self.save_hints(writer, volume.slots_of(page).start);
-        }
+        let pages = BTreeSet::from_iter(pages);
+        pages.iter().try_for_each(|page| self.write_table(writer, *page))?;
+        self.flush_table(pages)
+    }
+
+    /// Writes one page of the table, and its hints.
+    fn write_table(&self, writer: &mut Writer, page: usize) -> io::Result<()> {
+        let slots = self.volume().slots_of(page);
+        let entries = self.index.read().entries(slots.clone());
+        self.volume().write_table_page(page, &entries, &mut writer.rng)?;
+        self.save_hints(writer, slots.start);
+        Ok(())
+    }
+
+    /// Flushes, and reads these pages of the table back.
+    fn flush_table(&self, pages: BTreeSet<usize>) -> io::Result<()> {
         self.disk.sync()?;
         for page in pages {
-            if volume.read_table_page(page)? != Some(entries(page)) {
+            let entries = self.index.read().entries(self.volume().slots_of(page));
+            if self.volume().read_table_page(page)? != Some(entries) {
                 return Err(lost_write());
             }
         }

@@ -16,11 +16,11 @@ use shelf_net::{
     identity::ServerId,
     placement::{self, COPIES},
 };
-use shelf_store::StoreError;
+use shelf_store::{Located, StoreError};
 use tokio::time::{Instant, timeout};
 
 use crate::repair::{
-    Repair,
+    ERASED_WITHIN, Repair,
     calls::{PROOFS_MAX, Possession, Prove, Which, proof},
     each,
     machine::{Event, Ranges, Surplus},
@@ -30,10 +30,9 @@ use crate::repair::{
 const WORD_FRESH_FOR: Duration = Duration::from_secs(1);
 /// One round can drop a prover that has gone silent, and the next renews the others' word.
 const RENEWALS_MAX: usize = 2;
-/// A copy goes only within this time of the oldest of its three words.
-const ERASED_WITHIN: Duration = Duration::from_secs(2);
 
-/// The blocks that one server has proved, and when it last said that it has them.
+/// The blocks that one server has proved, and when it was last asked whether it has them.
+/// The time of its answer would not do, since that may have waited long to be read.
 struct Word {
     prover: ServerId,
     blocks: Vec<CheckedBlock>,
@@ -49,22 +48,23 @@ impl Repair {
         while !copies.is_empty() {
             let batch = copies.split_off(copies.len().saturating_sub(PROOFS_MAX));
             self.machine.lock().leaving.extend(batch.iter().map(|(position, _)| *position));
-            let read = move |repair: &Self| -> Vec<_> {
+            let read = move |repair: &Self| {
                 let read = |(at, provers)| Some((repair.store.get_at(at).ok()??, provers));
-                batch.into_iter().filter_map(read).collect()
+                let blocks = Vec::from_iter(batch.into_iter().filter_map(read));
+                let addresses = Vec::from_iter(blocks.iter().map(|it| it.0.address));
+                (blocks, repair.store.locate(&addresses))
             };
-            let blocks = self.work(read).await;
+            let (blocks, located) = self.work(read).await;
             let mut by_prover = BTreeMap::<_, Vec<_>>::new();
             for (block, provers) in &blocks {
                 provers.iter().for_each(|it| by_prover.entry(*it).or_default().push(block.clone()));
             }
-            let words = self.fresh_words(by_prover).await;
+            let words = each(by_prover, |(prover, blocks)| self.word_of(prover, blocks)).await;
+            let words = self.renew(words).await;
             let unproven = words.iter().filter(|word| word.blocks.is_empty());
             let useless = BTreeSet::from_iter(unproven.map(|word| word.prover));
-            let gone = self.erase_proven(words).await;
+            let gone = self.erase_all_proven(words, located).await;
             self.machine.lock().leaving.clear();
-            // A disk that refuses has unlisted them all the same, so its retirement can end.
-            let gone = gone.unwrap_or_default();
             self.metrics.surplus_removed.inc_by(gone.len() as u64);
             gone.iter().for_each(|it| self.returns.lock().note_removed(it.position()));
             emptied.extend(gone.iter().map(|it| placement::segment(roster.ring(), it.position())));
@@ -75,52 +75,74 @@ impl Repair {
         emptied
     }
 
-    /// Has each server prove its blocks. While one is slow, another may lose its disk, so those
-    /// that answered early are asked again.
-    async fn fresh_words(
-        self: &Arc<Self>,
-        blocks: BTreeMap<ServerId, Vec<CheckedBlock>>,
-    ) -> Vec<Word> {
-        let prove = |(prover, blocks): (_, Vec<_>)| async move {
-            let asked_at = Instant::now();
-            let proven = self.audit(prover, &blocks).await;
-            // After a failed proof, the audit goes on for long after the good ones have come.
-            let at = if proven.contains(&false) { asked_at } else { Instant::now() };
-            let blocks = blocks.into_iter().zip(proven).filter(|it| it.1).map(|it| it.0).collect();
-            Word { prover, blocks, at }
-        };
+    async fn word_of(self: &Arc<Self>, prover: ServerId, blocks: Vec<CheckedBlock>) -> Word {
+        let at = Instant::now();
+        let proven = self.audit(prover, &blocks).await;
+        let blocks = blocks.into_iter().zip(proven).filter(|it| it.1).map(|it| it.0).collect();
+        Word { prover, blocks, at }
+    }
+
+    /// Asks again for each word that is getting old. While one server is slow, another may lose its disk.
+    async fn renew(&self, mut words: Vec<Word>) -> Vec<Word> {
         let renew = |word: Word| async move {
             if word.at.elapsed() <= WORD_FRESH_FOR {
                 return word;
             }
+            let at = Instant::now();
             let listed = timeout(WORD_FRESH_FOR, self.listed(word.prover, word.blocks)).await;
-            Word { prover: word.prover, blocks: listed.unwrap_or_default(), at: Instant::now() }
+            Word { prover: word.prover, blocks: listed.unwrap_or_default(), at }
         };
-        let mut words = each(blocks, prove).await;
         for _ in 0..RENEWALS_MAX {
             words = join_all(words.into_iter().map(renew)).await;
         }
         words
     }
 
-    /// Erases the blocks for which three words are fresh when the disk's turn comes, and returns them.
-    async fn erase_proven(&self, words: Vec<Word>) -> Result<Vec<BlockAddress>, StoreError> {
+    /// Returns the blocks that went. A slow disk erases only some before the words are stale, so they
+    /// are renewed for as long as it gets on.
+    async fn erase_all_proven(
+        &self,
+        mut words: Vec<Word>,
+        copies: Vec<Located>,
+    ) -> Vec<BlockAddress> {
+        let mut all_gone = Vec::new();
+        // A disk that refuses has unlisted them all the same, so its retirement can end.
+        while let Ok(gone) = self.erase_proven(&words, copies.clone()).await
+            && !gone.is_empty()
+        {
+            for word in &mut words {
+                word.blocks.retain(|it| !gone.contains(&it.address));
+            }
+            all_gone.extend(gone);
+            words = self.renew(words).await;
+        }
+        all_gone
+    }
+
+    /// Erases the blocks for which three words are fresh at the moment of the write, and returns them.
+    async fn erase_proven(
+        &self,
+        words: &[Word],
+        copies: Vec<Located>,
+    ) -> Result<BTreeSet<BlockAddress>, StoreError> {
         let mut times = BTreeMap::<_, Vec<Instant>>::new();
         for word in words {
-            for block in word.blocks {
+            for block in &word.blocks {
                 times.entry(block.address).or_default().push(word.at);
             }
         }
-        times.retain(|address, _| self.holder.kept_for_key_until(address.position()).is_none());
-        let store = self.store.clone();
-        let erase = move || {
-            let is_fresh = |at: &Instant| at.elapsed() <= ERASED_WITHIN;
-            times.retain(|_, times| times.len() == COPIES && times.iter().all(is_fresh));
-            let gone = Vec::from_iter(times.into_keys());
-            store.remove_all(&gone).map(|()| gone)
+        times.retain(|address, times| {
+            times.len() == COPIES && self.holder.kept_for_key_until(address.position()).is_none()
+        });
+        if times.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let is_fresh = move |address: &BlockAddress| {
+            times.get(address).is_some_and(|it| it.iter().all(|at| at.elapsed() <= ERASED_WITHIN))
         };
+        let store = self.store.clone();
         // Not on the thread of repair's jobs, where a long survey could keep it waiting.
-        self.node.host.blocking(erase).await
+        self.node.host.blocking(move || store.remove_located(&copies, is_fresh)).await
     }
 
     /// Says which of `blocks` the peer proves, and reports it if it goes on listing one that it does not.
