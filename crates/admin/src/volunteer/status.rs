@@ -315,6 +315,10 @@ impl fmt::Display for Report {
             DiskState::RefusingWrites => {
                 "ALARM: it refuses writes, or loses them. Blocks are still served. Check the disk"
             }
+            DiskState::Slow => {
+                "ALARM: it is too slow, so new blocks go to other servers. If this goes on, run \
+                 `lanternshelf server retire`, and then replace the disk"
+            }
             DiskState::NotAnswering => {
                 "ALARM: it hangs or cannot be read, so the server stays out of the roster. Check the disk"
             }

@@ -2,6 +2,7 @@
 //!
 //! `docs/reference/calls.md` specifies the errands.
 
+mod once;
 mod parcels;
 mod passing_on;
 mod reach;
@@ -11,6 +12,7 @@ mod roster;
 mod second_pick;
 mod second_seal;
 mod survey;
+mod turns;
 mod write;
 
 use std::{
@@ -50,6 +52,8 @@ use self::{passing_on::pass_on, read::Reader, write::Writer};
 const STORE_SLACK: Duration = Duration::from_millis(1500);
 /// Stores that run at once have about this much to send. More would only finish later.
 const STORES_AHEAD: Duration = Duration::from_secs(3);
+/// Work that has waited this long for its turn would have too little time left.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(ANSWER_WITHIN.as_secs() / 2);
 const DRAW_CALL_MAX: Duration = Duration::from_secs(6);
 
 /// Runs errands.
@@ -63,8 +67,6 @@ pub struct Courier {
     stores: Queue,
     /// These hold a stripe only when they must rebuild one.
     seals: Queue,
-    /// Those that other couriers ask for, who so cannot crowd out this one's own clients.
-    second_seals: Queue,
     /// Errands that only wait for another server's seal.
     passed_on: Queue,
     deposits: Queue,
@@ -109,7 +111,6 @@ impl Courier {
             reads: Semaphore::new(4096),
             stores: Queue::of_stores(store_time(&node.limits)),
             seals: Queue::new(32, 512),
-            second_seals: Queue::new(32, 512),
             passed_on: Queue::new(512, 512),
             deposits: Queue::new(128, 512),
             draws: Semaphore::new(64),
@@ -209,7 +210,7 @@ fn is_slow(each: Duration) -> bool {
 impl Queue {
     fn new(running_max: usize, admitted_max: usize) -> Self {
         let (running, admitted) = (Semaphore::new(running_max), Semaphore::new(admitted_max));
-        Self { running, admitted, wait_max: ANSWER_WITHIN / 2 }
+        Self { running, admitted, wait_max: TURN_WAIT_MAX }
     }
 
     /// Starts only the stores that can end in time, if the blocks of one take `each` to send. Where
@@ -217,19 +218,14 @@ impl Queue {
     fn of_stores(each: Duration) -> Self {
         let running_max = (STORES_AHEAD.div_duration_f64(each) as usize).clamp(1, 16);
         let left = ANSWER_WITHIN.saturating_sub(each * running_max as u32 + STORE_SLACK);
-        Self { wait_max: left.min(ANSWER_WITHIN / 2), ..Self::new(running_max, 64) }
+        Self { wait_max: left.min(TURN_WAIT_MAX), ..Self::new(running_max, 64) }
     }
 
     async fn run<T: Serialize>(&self, work: impl Future<Output = Result<T, Refusal>>) -> Answer {
-        let _turn = self.turn().await?;
-        Ok(Bytes::from(wire::encode(&work.await?)))
-    }
-
-    /// Waits for a turn, which lasts until the permits are dropped.
-    async fn turn(&self) -> Result<impl Sized, Refusal> {
-        let place = self.admitted.try_acquire().map_err(|_| Refusal::Busy)?;
+        let _place = self.admitted.try_acquire().map_err(|_| Refusal::Busy)?;
         let turn = timeout(self.wait_max, self.running.acquire());
-        Ok((place, turn.await.map_err(|_| Refusal::Busy)?))
+        let _turn = turn.await.map_err(|_| Refusal::Busy)?;
+        Ok(Bytes::from(wire::encode(&work.await?)))
     }
 }
 

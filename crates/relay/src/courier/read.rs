@@ -19,11 +19,9 @@ use shelf_storage::{
         gather::{Gatherer, Shortage},
         search::Search,
     },
-    holder::calls::{AskToWriteBack, Put, Reason},
+    holder::calls::{AskToWriteBack, Put, Reason, WRITE_CALL_MAX},
 };
 use tokio::sync::Semaphore;
-
-use super::write::WRITE_CALL_MAX;
 
 const WRITE_BACKS_MAX: usize = 64;
 

@@ -72,6 +72,14 @@ fn b2700_a_retiring_holder_erases_no_copy_on_old_proofs() {
     assert_eq!(Scenario::from_seed(100_601_260).run().violations, []);
 }
 
+#[test]
+fn b4141_hung_disks_fail_no_publish() {
+    in_parallel([309, 363, 569, 665, 976, 996, 1015, 1096], |seed| {
+        let report = Scenario::from_seed(1_900_000_000 + seed).run();
+        assert_eq!(report.violations, [], "seed {seed}");
+    });
+}
+
 fn keep_every_promise(seeds: Range<u64>, all: &[Story]) {
     let runs = in_parallel(seeds.clone(), |&seed| {
         let scenario = Scenario::from_seed(seed);

@@ -1,5 +1,7 @@
 //! What couriers and other holders ask a holder. `docs/reference/calls.md` describes each call.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress, StripeName};
 use shelf_net::{
@@ -10,6 +12,9 @@ use shelf_net::{
     rpc::Call,
     token::witness::Voucher,
 };
+
+/// The longest wait for the answer to a [`Put`] or a [`Confirm`].
+pub const WRITE_CALL_MAX: Duration = Duration::from_secs(6);
 
 /// The most stripes in the answer to one [`PickRandomizers`].
 pub const RANDOMIZERS_MAX: u8 = 16;

@@ -59,6 +59,7 @@ impl Holder {
         if is_publish && self.writes.capacity() <= QUEUE_MAX / 4 {
             return Err(Refusal::Busy);
         }
+        let _job = self.writing.begin();
         let (done, outcome) = oneshot::channel();
         let write = Write { block: block.unstamped(), stage, space, is_publish, done };
         self.writes.try_send(write).map_err(|_| Refusal::Busy)?;

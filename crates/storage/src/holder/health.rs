@@ -26,6 +26,8 @@ pub enum DiskState {
     RefusingWrites,
     /// It hangs, or none of it can be read.
     NotAnswering,
+    /// It is so far behind with its work that publishes pass it by.
+    Slow,
 }
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ pub struct Health {
     failed_write: Trouble,
     damage: Trouble,
     unreadable: Trouble,
+    slowness: Trouble,
     /// The positions written in this period, and in the one before.
     written: [BTreeSet<u64>; 2],
     /// Where damage was found. A copy that is there now is a replacement.
@@ -67,6 +70,12 @@ impl Health {
     pub fn note_unreadable(&mut self) {
         if self.unreadable.is_news() {
             log::error!("ALARM: the disk will not read some blocks. They are served once it does");
+        }
+    }
+
+    pub fn note_slow(&mut self) {
+        if self.slowness.is_news() {
+            log::error!("ALARM: the disk is too slow, so new blocks go to other servers");
         }
     }
 
@@ -118,11 +127,13 @@ impl Health {
         !within(self.failed_write.last, WRITE_PAUSE) && !self.loses_writes()
     }
 
-    pub fn state(&self, has_unreadable: bool) -> DiskState {
+    pub fn state(&self, has_unreadable: bool, is_behind: bool) -> DiskState {
         if self.failed_write.last.is_some() || self.loses_writes() {
             DiskState::RefusingWrites
         } else if has_unreadable || within(self.damage.last, DAMAGE_ALARM_FOR) {
             DiskState::LosingBlocks
+        } else if is_behind {
+            DiskState::Slow
         } else {
             DiskState::Good
         }

@@ -4,6 +4,7 @@
 //! to other writes, and neither repair nor other publishers see it (R17).
 
 mod admission;
+mod backlog;
 pub mod calls;
 mod commit;
 mod health;
@@ -43,11 +44,12 @@ use tokio::{
     time::Instant,
 };
 
-pub use self::{health::DiskState, randomizers::release_period};
 use self::{
-    health::Health, metrics::Metrics, randomizers::Randomizers, reservations::Reservations,
-    shares::Shares, unsaved::Unsaved, write_backs::WriteBacks, young::Young,
+    backlog::Backlog, health::Health, metrics::Metrics, randomizers::Randomizers,
+    reservations::Reservations, shares::Shares, unsaved::Unsaved, write_backs::WriteBacks,
+    young::Young,
 };
+pub use self::{health::DiskState, randomizers::release_period};
 use crate::spares::{self, Spares};
 
 /// The share of the slots that publishes may fill. Two spare copies of every block take two thirds
@@ -117,6 +119,8 @@ pub struct Holder {
     write_backs: Mutex<WriteBacks>,
     reservations: Mutex<Reservations>,
     shares: Shares,
+    writing: Backlog,
+    confirming: Backlog,
     /// Stripes whose voucher has been checked.
     paid: Mutex<Expiring<StripeName, ()>>,
     /// The positions that it has lately signed sealed receipts for, and when.
@@ -145,6 +149,8 @@ impl Holder {
             write_backs: Mutex::new(WriteBacks::new()),
             reservations: Mutex::new(Reservations::new()),
             shares: Shares::default(),
+            writing: Backlog::default(),
+            confirming: Backlog::default(),
             paid: Mutex::new(Expiring::new(PAID_MAX, PAID_FOR)),
             sealed: Mutex::new(Expiring::new(SEALED_MAX, sealing_time(grace))),
             health: Mutex::default(),
@@ -244,7 +250,7 @@ impl Holder {
         if *self.is_disk_dead.borrow() {
             DiskState::NotAnswering
         } else {
-            self.health.lock().state(self.store.unreadable() > 0)
+            self.health.lock().state(self.store.unreadable() > 0, self.is_behind())
         }
     }
 
@@ -278,6 +284,9 @@ impl Holder {
         if self.store.unreadable() > 0 {
             self.health.lock().note_unreadable();
         }
+        if self.is_behind() {
+            self.health.lock().note_slow();
+        }
         if self.store.take_has_replaced() {
             self.health.lock().raise_damage_alarm();
         }
@@ -286,6 +295,10 @@ impl Holder {
         self.metrics.unreadable.set(self.store.unlisted() as i64);
         self.metrics.slots.set(self.store.slots() as i64);
         self.metrics.alarm.set((self.disk_state() != DiskState::Good).into());
+    }
+
+    fn is_behind(&self) -> bool {
+        self.writing.is_behind() || self.confirming.is_behind()
     }
 
     fn takes_writes(&self) -> bool {

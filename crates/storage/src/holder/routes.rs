@@ -131,6 +131,7 @@ impl Holder {
 
     async fn put(self: Arc<Self>, peer: ServerId, call: Put) -> Result<Receipt, Refusal> {
         let Put { block, reason, nonce } = call;
+        self.writing.check_pace()?;
         let _turn = self.shares.turn(peer, DiskWork::Write).await;
         let block = block.check().map_err(|_| Refusal::Malformed)?;
         let address = block.address;
@@ -151,6 +152,13 @@ impl Holder {
         if self.is_retiring() {
             return Err(Refusal::Full);
         }
+        if !self.store.contains(&address) {
+            // That answer asks for the block, which a slow disk could not take in time.
+            self.writing.check_pace()?;
+            return Err(Refusal::NotFound);
+        }
+        self.confirming.check_pace()?;
+        let _job = self.confirming.begin();
         self.read(peer, DiskWork::Confirm, address).await.ok_or(Refusal::NotFound)?;
         if seal.is_none() {
             self.unsaved.lock().renew(address, self.upload_due());

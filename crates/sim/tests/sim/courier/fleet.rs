@@ -55,6 +55,8 @@ pub enum Conduct {
     Full,
     /// Takes 2 s over each answer, as a distant holder behind a narrow link does.
     SlowlyFull,
+    /// Takes 5 s over each answer, and none over a ping.
+    Dawdles,
 }
 
 pub struct Seat {
@@ -275,7 +277,7 @@ impl Seat {
                     put.reason.stage(),
                 ))),
                 Conduct::Full | Conduct::SlowlyFull => Some(Err(Refusal::Full)),
-                Conduct::Honest | Conduct::Restamps | Conduct::Invents => None,
+                Conduct::Honest | Conduct::Restamps | Conduct::Invents | Conduct::Dawdles => None,
             }
         };
         self.pass_on::<Put>(&mut front, answer_put, |_, _| ());
@@ -299,8 +301,10 @@ impl Seat {
                     None => node.peers.call(&me, &call, Duration::from_secs(3600)).await.unwrap(),
                 };
                 alter(conduct, &mut reply);
-                if conduct == Conduct::SlowlyFull {
-                    sleep(2000 * MS).await;
+                match conduct {
+                    Conduct::SlowlyFull => sleep(2000 * MS).await,
+                    Conduct::Dawdles => sleep(5000 * MS).await,
+                    _ => {}
                 }
                 reply
             }

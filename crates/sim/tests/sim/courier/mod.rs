@@ -4,4 +4,5 @@ pub mod calls;
 mod cold;
 mod fleet;
 mod reads;
+mod slow_disks;
 mod writes;

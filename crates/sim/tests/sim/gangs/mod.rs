@@ -2,6 +2,7 @@
 
 mod copies;
 mod cost;
+mod second_turns;
 mod seconds;
 
 use std::{sync::Arc, time::Duration};
