@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start it, and check its log"
 
+      # Each restart begins the other rules' waits anew.
+      - alert: KeepsRestarting
+        expr: changes({__name__=~"lanternshelf_(steward_)?start_time_seconds"}[2h]) >= 4
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has restarted {{ $value }} times in two hours. Check its log"
+
       # A rule drops a metric's name, so the name becomes a label. Two alarms would collide otherwise.
       - alert: ServerAlarm
         expr: label_replace({__name__=~"lanternshelf_.+_alarm"}, "alarm", "$1", "__name__", "lanternshelf_(.+)_alarm") > 0

@@ -16,12 +16,14 @@ import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from testnet import PROGRAM, CommandError, Network, network, run
 
 PATIENCE_S = 90
+RESTARTS_REPORTED = 4
 SERVERS = 12
 
 
@@ -83,6 +85,9 @@ class Root:
         for role in ("server", "steward"):
             unit = self.path.parent / f"lanternshelf-{role}.service"
             unit.write_text(self.unit(role))
+            # B5012: these end the tries for a late disk, and hide blocks under /home.
+            barred = r"(?m)^(Assert|Condition|ProtectHome=(yes|tmpfs))"
+            assert not re.search(barred, self.unit(role)), "B5012"
             verify = ["systemd-analyze", "verify", "--man=no", str(unit)]
             said = subprocess.run(verify, capture_output=True, text=True, check=True)
             # A setting that systemd does not know is only a warning.
@@ -159,6 +164,15 @@ class Prometheus:
             for it in labels
         }
 
+    def start_time(self, target: str) -> float:
+        """When the server at `target` last started, or 0 while it is down."""
+        found = self.ask("query?query=lanternshelf_start_time_seconds")["result"]
+        times = [it["value"][1] for it in found if it["metric"]["instance"] == target]
+        return max(map(float, times), default=0)
+
+    def has_restarted(self, target: str, since: float) -> bool:
+        return self.start_time(target) > since
+
     def unknown_names(self) -> set[str]:
         """The metrics that the rules name, and no target serves."""
         named = set(re.findall(r"lanternshelf_steward_\w+", self.rules))
@@ -229,6 +243,19 @@ def check(net: Network) -> None:
     wait_until("every rule has its metrics", prometheus.unknown_names, set())
     labels = set(re.findall(r'(\w+)="', get(f"{steward_metrics}/metrics")))
     assert labels == {"house", "standing"}, f"metrics must name nobody: {labels}"
+
+    for _ in range(RESTARTS_REPORTED):
+        started = prometheus.start_time(server_metrics)
+        server.kill()
+        server.wait()
+        server = keep_running(net, command.split(), root.user)
+        is_seen = partial(prometheus.has_restarted, server_metrics, started)
+        wait_until("the restart is scraped", is_seen, True)
+    wait_until(
+        "a server that keeps crashing is reported (B5011)",
+        lambda: "KeepsRestarting" in prometheus.firing(),
+        True,
+    )
 
     server.kill()
     fault_stewards(net, "kill", 1, 2)

@@ -1,9 +1,10 @@
 //! The Prometheus endpoint of a server or steward.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     future::pending,
     net::{IpAddr, SocketAddr},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,10 +13,38 @@ use axum::{
     http::{HeaderMap, StatusCode, header, uri::Authority},
     routing::get,
 };
-use tokio::net::TcpListener;
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use prometheus_client::{metrics::gauge::ConstGauge, registry::Registry};
+use tokio::{
+    net::TcpListener,
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 pub const PREFIX: &str = "lanternshelf";
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// One more ends the oldest, so that idle connections cannot keep a scrape out.
+const CONNECTIONS_MAX: usize = 32;
+const REQUEST_BYTES_MAX: usize = 16 << 10;
+/// A connection carries one request, and ends after this long whatever it has sent or read.
+const CONNECTION_LIFE: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// When this process started. A rule counts its changes, since a scrape can miss a short gap.
+#[derive(Clone, Copy)]
+pub struct StartTime(i64);
+
+impl StartTime {
+    pub fn now() -> Self {
+        Self(UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64))
+    }
+
+    pub fn register(self, registry: &mut Registry) {
+        let help = "When the process started, since 1970";
+        registry.register("start_time_seconds", help, ConstGauge::new(self.0));
+    }
+}
 
 /// Whether metrics may be served at `address`.
 pub fn check(address: Option<SocketAddr>) -> Result<()> {
@@ -42,7 +71,23 @@ pub async fn serve(
         let text = names_this_machine(&headers).then(&text);
         text.map(|text| ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)).ok_or(StatusCode::FORBIDDEN)
     };
-    Ok(axum::serve(listener, Router::new().route("/metrics", get(answer))).await?)
+    let routes = TowerToHyperService::new(Router::new().route("/metrics", get(answer)));
+    let mut open = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        open.retain(|it| !it.is_finished());
+        if open.len() == CONNECTIONS_MAX {
+            open.pop_front().inspect(JoinHandle::abort);
+        }
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(REQUEST_BYTES_MAX)
+            .serve_connection(TokioIo::new(socket), routes.clone());
+        open.push_back(tokio::spawn(timeout(CONNECTION_LIFE, connection)));
+    }
 }
 
 /// Each sample by its name, less [`PREFIX`].

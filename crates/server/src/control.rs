@@ -8,6 +8,9 @@ use shelf_net::{roster::House, rpc::Call};
 pub use shelf_node::late_records::UNREAD_RECORDS;
 use shelf_storage::{holder::DiskState, repair::drain::DrainProgress};
 
+/// The name of the gauge that is 1 while a holder has only a guard's store.
+pub const NO_STORE: &str = "store_alarm";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// `None` until the stewards admit the server, and after they drop it.

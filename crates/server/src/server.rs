@@ -10,7 +10,7 @@ use prometheus_client::{
 use shelf_net::{
     host::{Host, Pool, Task},
     identity::Identity,
-    roster::Directory,
+    roster::{Directory, House},
     rpc::Router,
 };
 use shelf_node::{
@@ -31,7 +31,7 @@ use shelf_storage::{
 use shelf_store::{Records, Store};
 
 use crate::{
-    control::{Inspect, Retire, Status},
+    control::{Inspect, NO_STORE, Retire, Status},
     door::{self, Door},
     usage,
 };
@@ -62,6 +62,7 @@ struct Parts {
     drainer: Arc<Drainer>,
     leaver: Arc<Leaver>,
     is_unlisted: Gauge,
+    has_no_store: Gauge,
     registry: Registry,
 }
 
@@ -108,6 +109,8 @@ impl Server {
         let is_unlisted = Gauge::default();
         let help = "1 while the stewards do not list this server";
         registry.register("unlisted_alarm", help, is_unlisted.clone());
+        let has_no_store = Gauge::default();
+        registry.register(NO_STORE, "1 while a holder has a guard's store", has_no_store.clone());
         let listener = fitness.clone();
         router.filter(move |peer, kind| {
             calls.inc();
@@ -125,6 +128,7 @@ impl Server {
             drainer,
             leaver,
             is_unlisted,
+            has_no_store,
             registry,
         });
         let door = Door::new(node, fitness, relay, router, parts.control());
@@ -216,7 +220,11 @@ impl Parts {
     }
 
     fn metrics_text(&self) -> String {
-        self.is_unlisted.set(self.node.house().is_none().into());
+        let (house, store) = (self.node.house(), self.holder.store());
+        self.is_unlisted.set(house.is_none().into());
+        let is_holder = house.is_some_and(|it| it != House::Guard);
+        let is_given_up = store.is_unused() && store.room() == 0;
+        self.has_no_store.set((is_holder && (store.slots() == 1 || is_given_up)).into());
         let mut metrics = String::new();
         text::encode(&mut metrics, &self.registry).expect("a string takes any text");
         metrics

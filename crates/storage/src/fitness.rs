@@ -3,7 +3,13 @@
 //! With a dead disk it has no copies, and if it cannot dial it can neither offer nor fetch any. It
 //! then answers no steward, so it is dropped after the grace period, and repaired, like any other.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -23,7 +29,8 @@ use tokio::{
 
 use crate::holder::Holder;
 
-/// The name of the gauge that is 1 while a holder can dial too few others.
+/// The name of the gauge that is 1 while a holder can dial too few others, or a guard has lost
+/// touch with the whole network.
 pub const CUT_OFF: &str = "dial_alarm";
 /// And of the one that is 1 while a guard can dial nobody.
 pub const GUARD_CUT_OFF: &str = "guard_dial_alarm";
@@ -43,6 +50,8 @@ pub struct Fitness {
     is_cut_off: watch::Sender<bool>,
     alarm: Gauge,
     doubt: Mutex<Doubt>,
+    /// Whether another server or a steward has called since the last look.
+    was_called: AtomicBool,
 }
 
 /// Holders that cannot be dialled may all be down. That one of them calls shows that they are not.
@@ -58,15 +67,16 @@ enum Doubt {
 impl Fitness {
     pub fn start(node: Arc<Node>, holder: Arc<Holder>, registry: &mut Registry) -> Arc<Self> {
         let (is_cut_off, alarm) = (watch::Sender::new(false), Gauge::default());
-        registry.register(CUT_OFF, "1 while a holder can connect to too few others", alarm.clone());
-        let fitness =
-            Arc::new(Self { node, holder, is_cut_off, alarm, doubt: Mutex::new(Doubt::None) });
+        registry.register(CUT_OFF, "1 while it can connect to too few others", alarm.clone());
+        let (doubt, was_called) = (Mutex::new(Doubt::None), AtomicBool::new(false));
+        let fitness = Arc::new(Self { node, holder, is_cut_off, alarm, doubt, was_called });
         fitness.node.host.spawn(Pool::Work, fitness.clone().keep_dialling());
         fitness
     }
 
     /// Notes that `peer` has made a call.
     pub fn heard_from(&self, peer: &ServerId) {
+        self.was_called.fetch_or(*peer != self.node.id, Relaxed);
         if let Doubt::Open(caller @ None) = &mut *self.doubt.lock() {
             let roster = self.node.directory.current();
             let is_holder = |it: &&Member| it.house != House::Guard && *peer != self.node.id;
@@ -100,7 +110,8 @@ impl Fitness {
             // A guard's clients judge it themselves, and each change of guard exposes them.
             if roster.admitted(id).is_none_or(|me| me.house == House::Guard) {
                 *self.doubt.lock() = Doubt::None;
-                self.set_cut_off(false);
+                self.is_cut_off.send_replace(false);
+                self.set_alarm(roster.admitted(id).is_some() && self.is_out_of_touch().await);
                 continue;
             }
             let mut rng = host.rng();
@@ -141,13 +152,22 @@ impl Fitness {
         }
     }
 
+    /// Such a server cannot hear that it has been dropped, so its roster proves nothing.
+    async fn is_out_of_touch(&self) -> bool {
+        !self.was_called.swap(false, Relaxed) && !reaches_anyone(&self.node).await
+    }
+
     async fn reaches_any(&self, peers: Vec<Contact>) -> bool {
         reaches(&self.node, peers, 1).await
     }
 
     fn set_cut_off(&self, is_cut_off: bool) {
-        self.alarm.set(is_cut_off.into());
-        match (self.is_cut_off.send_replace(is_cut_off), is_cut_off) {
+        self.is_cut_off.send_replace(is_cut_off);
+        self.set_alarm(is_cut_off);
+    }
+
+    fn set_alarm(&self, is_raised: bool) {
+        match (self.alarm.set(is_raised.into()) == 1, is_raised) {
             (false, true) => log::error!("ALARM: this server cannot connect to the other servers"),
             (true, false) => log::info!("this server can connect to others again"),
             _ => {}
@@ -155,8 +175,17 @@ impl Fitness {
     }
 }
 
+/// Tries the stewards and some servers. One answer is enough, so only a fault here fails them all (R9).
+pub async fn reaches_anyone(node: &Node) -> bool {
+    let roster = node.directory.current();
+    let others = roster.members().filter(|it| it.id() != node.id).map(|it| it.contact);
+    let mut peers = others.choose_multiple(&mut node.host.rng(), SERVERS_TRIED);
+    peers.extend(node.directory.network().stewards.iter().copied());
+    reaches(node, peers, 1).await
+}
+
 /// It dials afresh, since an old connection may outlive a new firewall rule.
-pub async fn reaches(node: &Node, peers: Vec<Contact>, needed: usize) -> bool {
+async fn reaches(node: &Node, peers: Vec<Contact>, needed: usize) -> bool {
     let network = node.directory.network();
     let peers = peers.iter().filter(|peer| network.may_dial(peer.address));
     let dials: FuturesUnordered<_> =

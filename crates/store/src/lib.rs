@@ -22,7 +22,7 @@ pub use order::Summary;
 pub use page::StoreKey;
 pub use records::{RECORD_BYTES_MAX, RecordId, Records, RecordsHealth};
 pub use resize::{Resized, resize, resized_slots, slots_on, write_noise};
-pub use scan::{Survey, scan};
+pub use scan::{Survey, scan, scan_spares};
 pub use store::{Located, SpareCopy, Store};
 
 #[derive(Debug, thiserror::Error)]

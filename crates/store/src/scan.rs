@@ -35,3 +35,16 @@ pub fn scan(
     }
     Ok(survey)
 }
+
+/// Shows `visit` every spare copy that `key` opens. They lie in slots that the table calls free.
+pub fn scan_spares(
+    disk: &dyn Disk,
+    key: &StoreKey,
+    visit: impl FnMut(CheckedBlock),
+) -> Result<(), StoreError> {
+    let volume = Volume { disk, key, layout: Layout::read(disk, key)? };
+    let free = (0..).zip(volume.read_table()?.entries).filter(|(_, entry)| *entry == FREE);
+    let spares = Volume { key: &key.for_spare_copies(), ..volume };
+    free.filter_map(|(slot, _)| spares.read_block(slot).ok()).for_each(visit);
+    Ok(())
+}

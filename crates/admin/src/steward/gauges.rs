@@ -7,7 +7,7 @@ use std::{
     io,
     sync::{Arc, Mutex},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use prometheus_client::{
@@ -22,29 +22,41 @@ use super::{
     remote::Remote,
     status::{self, Status},
 };
-use crate::metrics::PREFIX;
+use crate::metrics::{PREFIX, StartTime};
 
 /// They are gathered this often in a grace period, so usually once a minute.
 const ROUNDS_PER_GRACE: u32 = 5;
+/// A round that is this late has hung, and the last one's figures no longer count.
+const DELAY_MAX: Duration = Duration::from_secs(180);
 
 type Labels = Vec<(&'static str, String)>;
 
-/// The latest status, if the last try gave one. A clone is a handle to the same.
-#[derive(Clone, Default)]
-pub struct Gauges(Arc<Mutex<Option<Status>>>);
+/// A clone is a handle to the same.
+#[derive(Clone)]
+pub struct Gauges {
+    started: StartTime,
+    /// The status, if the last try gave one, and until when it counts.
+    latest: Arc<Mutex<Option<(Status, Instant)>>>,
+}
 
 /// One answer to a scrape.
 struct Page(Registry);
 
 impl Gauges {
+    pub fn new() -> Self {
+        Self { started: StartTime::now(), latest: Arc::default() }
+    }
+
     /// Gathers on a beat of its own. It waits for stewards that hang, which a scrape could not.
     pub fn keep_fresh(&self, folder: Folder, grace: Duration) -> io::Result<()> {
-        let latest = self.0.clone();
+        let latest = self.latest.clone();
+        let pause = (grace / ROUNDS_PER_GRACE).max(Duration::from_secs(1));
         let gather = move || {
             loop {
                 let status = Remote::unchecked(&folder).and_then(|remote| status::gather(&remote));
-                *latest.lock().expect("no holder panics") = status.ok();
-                thread::sleep((grace / ROUNDS_PER_GRACE).max(Duration::from_secs(1)));
+                let until = Instant::now() + pause + DELAY_MAX;
+                *latest.lock().expect("no holder panics") = status.ok().map(|it| (it, until));
+                thread::sleep(pause);
             }
         };
         thread::Builder::new().name("metrics".into()).spawn(gather).map(drop)
@@ -53,10 +65,12 @@ impl Gauges {
     /// As OpenMetrics text.
     pub fn text(&self) -> String {
         let mut page = Page(Registry::with_prefix(format!("{PREFIX}_steward")));
-        let latest = self.0.lock().expect("no holder panics");
-        let is_ready = latest.as_ref().is_some_and(|it| it.caught_up);
+        self.started.register(&mut page.0);
+        let latest = self.latest.lock().expect("no holder panics");
+        let latest = latest.as_ref().filter(|it| Instant::now() < it.1).map(|it| &it.0);
+        let is_ready = latest.is_some_and(|it| it.caught_up);
         page.one("ready", "1 while it has caught up and can tell its status", is_ready.into());
-        if let Some(status) = &*latest {
+        if let Some(status) = latest {
             page.add_stewards(status);
             page.add_fleet(status);
         }

@@ -46,7 +46,7 @@ pub fn run(folder: Folder) -> Result<()> {
         };
         let _steward = Steward::start(host, config);
 
-        let gauges = Gauges::default();
+        let gauges = Gauges::new();
         if metrics_listener.is_some() {
             gauges.keep_fresh(folder, network.grace)?;
         }

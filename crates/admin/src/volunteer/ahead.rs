@@ -10,7 +10,7 @@ use shelf_runtime::files;
 
 use super::{Folder, Settings, amounts::exact_size};
 
-const AHEAD: &str = "ahead.json";
+pub(super) const AHEAD: &str = "ahead.json";
 const VERSION: u32 = 1;
 
 /// Each as the settings had it then, and as it was asked for.

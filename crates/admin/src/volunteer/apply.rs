@@ -19,7 +19,7 @@ use super::{Folder, ahead::Ahead, amounts::parse_size, check::Outsider, resize};
 /// A steward dials the server back before it answers.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-const REQUEST: &str = "request.json";
+pub(super) const REQUEST: &str = "request.json";
 const REQUEST_VERSION: u32 = 1;
 
 /// The latest change that the volunteer has asked for. The server tells stewards who missed it.

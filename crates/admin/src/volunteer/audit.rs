@@ -10,11 +10,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use shelf_format::{BLOCK_BYTES, looks_random};
+use shelf_format::{BLOCK_BYTES, CheckedBlock, looks_random};
 use shelf_runtime::files;
 
 use super::{
     Folder, Settings,
+    ahead::AHEAD,
+    apply::REQUEST,
     folder::{IDENTITY, LOG, RETIRING, ROSTER, SAVINGS, SETTINGS},
 };
 
@@ -49,6 +51,8 @@ fn describe(folder: &Folder, settings: &Settings, path: &Path) -> &'static str {
         (Path::new(LOG), "See below."),
         (Path::new(SAVINGS), "Roughly how much of the plan is saved. It does not follow reads."),
         (Path::new(RETIRING), "Says that the server is retiring."),
+        (Path::new(REQUEST), "What you last asked the stewards to list."),
+        (Path::new(AHEAD), "Which settings you have applied for, and not changed yet."),
         (Path::new("pid"), "The server's process number."),
         (Path::new("lock"), "Empty."),
     ];
@@ -58,11 +62,17 @@ fn describe(folder: &Folder, settings: &Settings, path: &Path) -> &'static str {
 
 fn blocks(folder: &Folder, settings: &Settings, out: &mut impl Write) -> Result<()> {
     let (mut stripes, mut stamped, mut patterned) = (Vec::new(), 0, 0);
-    let survey = folder.scan(|_, block| {
+    let mut note = |block: CheckedBlock| {
         // Enough of the name to count by, in a quarter of the memory.
         stripes.extend(block.address.stripe.0.first_chunk::<8>().copied());
         stamped += usize::from(block.stamp != shelf_format::Stamp::NONE);
         patterned += usize::from(!looks_random(&block.data));
+    };
+    let survey = folder.scan(|_, block| note(block))?;
+    let mut spares = 0;
+    folder.scan_spares(|block| {
+        spares += 1;
+        note(block);
     })?;
     stripes.sort_unstable();
     stripes.dedup();
@@ -86,6 +96,7 @@ fn blocks(folder: &Folder, settings: &Settings, out: &mut impl Write) -> Result<
             survey.unreadable
         )?;
     }
+    writeln!(out, "  Spare copies of other servers' blocks: {spares}. They count below too.")?;
     writeln!(out, "  Stripes that they belong to: {}, each named by a hash.", stripes.len())?;
     writeln!(out, "  Blocks from version 0.2, which name the coalition's shared pass: {stamped}.")?;
     if patterned == 0 {
@@ -100,7 +111,9 @@ fn blocks(folder: &Folder, settings: &Settings, out: &mut impl Write) -> Result<
             "  from an altered client. Tell the stewards, who can retire a pass that has no limit."
         )?;
     }
-    Ok(writeln!(out, "  There is no file name, sender, time, order or count of reads.")?)
+    writeln!(out, "  There is no file name, sender or count of reads, and no time of publishing.")?;
+    writeln!(out, "  A spare copy names the round in which it was last given. A header says when")?;
+    Ok(writeln!(out, "  the server last ran, and the days of its upgrade and of large losses.")?)
 }
 
 /// How many block-sized pieces the file has, and how many are not like noise.

@@ -123,9 +123,21 @@ impl Folder {
 
     /// Reads every block without changing anything. The server may be running.
     pub fn scan(&self, visit: impl FnMut(u32, CheckedBlock)) -> Result<Survey> {
+        self.inspect(|disk, key| shelf_store::scan(disk, key, visit))
+    }
+
+    /// The same for the spare copies.
+    pub fn scan_spares(&self, visit: impl FnMut(CheckedBlock)) -> Result<()> {
+        self.inspect(|disk, key| shelf_store::scan_spares(disk, key, visit))
+    }
+
+    fn inspect<T>(
+        &self,
+        read: impl FnOnce(&FileDisk, &StoreKey) -> Result<T, StoreError>,
+    ) -> Result<T> {
         let (path, key) = (self.file(self.settings()?.blocks), StoreKey::derive(&self.identity()?));
-        let scan = || shelf_store::scan(&FileDisk::inspect(&path)?, &key, visit);
-        scan().map_err(|error| explain(&path, error))
+        let outcome = || read(&FileDisk::inspect(&path)?, &key);
+        outcome().map_err(|error| explain(&path, error))
     }
 
     pub(super) fn file(&self, name: impl AsRef<Path>) -> PathBuf {

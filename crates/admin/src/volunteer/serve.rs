@@ -33,7 +33,6 @@ use crate::metrics;
 pub const OVER_CAPACITY: &str = "capacity_alarm";
 pub const ROSTER_UNSAVED: &str = "roster_alarm";
 pub const RECORDS_FAILING: &str = "records_alarm";
-pub const STORE_FREED: &str = "store_freed";
 
 /// The stewards' lists of one change arrive close together, and are saved together.
 const ROSTER_SAVE_DELAY: Duration = Duration::from_secs(10);
@@ -72,6 +71,7 @@ pub fn run(folder: &Folder) -> Result<()> {
         let host = machine.server_host(&identity, settings.listen, reach)?;
         let mut registry = Registry::with_prefix(metrics::PREFIX);
         machine.traffic().register(&mut registry);
+        metrics::StartTime::now().register(&mut registry);
         let (over_capacity, roster_unsaved) = (Gauge::<i64>::default(), Gauge::default());
         over_capacity.set(passes_capacity.into());
         registry.register(
@@ -93,7 +93,7 @@ pub fn run(folder: &Folder) -> Result<()> {
         );
         let store_freed = Gauge::<i64>::default();
         registry.register(
-            STORE_FREED,
+            "store_freed",
             "1 once a guard has given its disk back",
             store_freed.clone(),
         );

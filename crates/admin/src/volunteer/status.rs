@@ -19,7 +19,7 @@ use shelf_net::{
 use shelf_runtime::{Machine, Reach, files, process};
 use shelf_server::{
     Status,
-    control::{Inspect, Retire, UNREAD_RECORDS},
+    control::{Inspect, NO_STORE, Retire, UNREAD_RECORDS},
     fitness::{CUT_OFF, GUARD_CUT_OFF},
     holder::DiskState,
     repair::{alarm, drain::DrainProgress},
@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     Folder,
     folder::RETIRING,
-    serve::{OVER_CAPACITY, RECORDS_FAILING, ROSTER_UNSAVED, STORE_FREED},
+    serve::{OVER_CAPACITY, RECORDS_FAILING, ROSTER_UNSAVED},
 };
 use crate::metrics;
 
@@ -60,7 +60,8 @@ impl Report {
         self.metrics.get(name)?.as_u64()
     }
 
-    /// What needs the volunteer's attention, apart from the state of the disk.
+    /// What needs the volunteer's attention, apart from the state of the disk. Each alarm is a
+    /// metric of the server's, or no rule could fire for it.
     pub fn alarms(&self) -> Vec<&'static str> {
         let is_set = |name| self.count(name) == Some(1);
         let is_holder = self.status.house.is_some_and(|house| house != House::Guard);
@@ -93,7 +94,7 @@ impl Report {
                 "its files pass `capacity`, and the store could not shrink. Raise `capacity`, and restart",
             ),
             (
-                is_holder && (self.status.slots == 1 || is_set(STORE_FREED)),
+                is_set(NO_STORE),
                 "it is listed as a holder, and has a guard's store of one slot. Set `capacity`, and \
                  run `lanternshelf server resize`",
             ),

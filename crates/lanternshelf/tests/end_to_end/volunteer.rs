@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::{ErrorKind::WouldBlock, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     os::unix::fs::{FileExt, PermissionsExt},
     path::PathBuf,
@@ -14,7 +14,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use shelf_admin::volunteer::{Folder, Report};
-use shelf_format::{Pass, STRIPE_DATA_BYTES, Stripe};
+use shelf_format::{CheckedBlock, Pass, STRIPE_DATA_BYTES, Stripe};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     roster::{House, Network, NetworkFile},
@@ -100,15 +100,17 @@ impl Volunteer {
     }
 
     fn plant(&self, stripe: &Stripe) {
+        self.store().put(&[first_block(stripe)]).unwrap();
+    }
+
+    fn store(&self) -> Store {
         // A child that another test has forked keeps the last lock until it runs its program.
         let mut disk = None;
         eventually("the store is free", || {
             disk = FileDisk::open(&self.file("blocks")).ok();
             disk.is_some()
         });
-        let store = Store::open(Arc::new(disk.unwrap()), &self.key(), [0; 32]);
-        let block = stripe.block(0, Pass::from_seed([1; 32]).stamp(&stripe.name()));
-        store.unwrap().put(&[block]).unwrap();
+        Store::open(Arc::new(disk.unwrap()), &self.key(), [0; 32]).unwrap()
     }
 
     fn set_capacity(&self, capacity: u64) {
@@ -149,6 +151,10 @@ impl Volunteer {
         stream.read_to_string(&mut reply).unwrap();
         reply
     }
+}
+
+fn first_block(stripe: &Stripe) -> CheckedBlock {
+    stripe.block(0, Pass::from_seed([1; 32]).stamp(&stripe.name()))
 }
 
 impl Drop for Running {
@@ -296,6 +302,36 @@ fn the_audit_finds_what_does_not_belong() {
     let report = volunteer.ok("audit");
     assert!(report.contains("pieces look like noise") && report.contains("1 blocks do NOT"));
     assert!(report.contains("NOT THE SERVER'S") && !report.contains('\x1b'), "{report}");
+}
+
+#[test]
+fn b5039_the_audit_counts_and_tests_spare_copies_and_knows_the_servers_own_files() {
+    let volunteer = Volunteer::new();
+    let patterned = Stripe::encode(vec![b'a'; STRIPE_DATA_BYTES].into());
+    volunteer.store().put_spare(&first_block(&patterned), Some(7)).unwrap();
+    for name in ["request.json", "ahead.json"] {
+        fs::write(volunteer.file(name), "").unwrap();
+    }
+    let report = volunteer.ok("audit");
+    assert!(report.contains("0 intact") && report.contains("servers' blocks: 1."), "{report}");
+    assert!(report.contains("1 blocks do NOT") && report.contains("last ran"), "{report}");
+    assert!(!report.contains("NOT THE SERVER'S"), "{report}");
+}
+
+#[test]
+fn b5024_unfinished_requests_for_metrics_are_ended_and_keep_no_scrape_out() {
+    let volunteer = Volunteer::new();
+    let _running = volunteer.start();
+    let begin = |_| {
+        let mut stream = TcpStream::connect(volunteer.metrics).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\nNote: ").unwrap();
+        stream.set_nonblocking(true).unwrap();
+        stream
+    };
+    let held = Vec::from_iter((0..100).map(begin));
+    assert!(volunteer.scrape("localhost").contains("\nlanternshelf_start_time_seconds "));
+    let is_open = |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+    eventually("all are ended", || !held.iter().any(is_open));
 }
 
 #[test]

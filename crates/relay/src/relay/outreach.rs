@@ -13,13 +13,10 @@ use std::{
 
 use parking_lot::Mutex;
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
-use rand::seq::IteratorRandom;
 use shelf_node::Node;
 use shelf_storage::fitness;
 use tokio::time::{Instant, sleep};
 
-/// With the stewards. One answer is enough, so only the guard's own fault fails them all (R9).
-const SERVERS_TRIED: usize = 8;
 const ROUND_MIN: Duration = Duration::from_secs(2);
 /// While onward links run, an answer is trusted for this long. Or one dead relay would keep it dialling.
 const TRUSTED_FOR: Duration = Duration::from_secs(10);
@@ -66,7 +63,7 @@ impl Outreach {
         if was_reached && self.has_link() || self.is_probing.swap(true, Relaxed) {
             return;
         }
-        while !tokio::join!(reaches_anyone(node), sleep(ROUND_MIN)).0 {
+        while !tokio::join!(fitness::reaches_anyone(node), sleep(ROUND_MIN)).0 {
             if !self.is_cut_off() {
                 *self.cut_off_at.lock() = Some(Instant::now());
                 self.alarm.set(1);
@@ -86,12 +83,4 @@ impl Outreach {
     fn has_link(&self) -> bool {
         Arc::strong_count(&self.links) > 1
     }
-}
-
-async fn reaches_anyone(node: &Node) -> bool {
-    let roster = node.directory.current();
-    let others = roster.members().filter(|it| it.id() != node.id).map(|it| it.contact);
-    let mut peers = others.choose_multiple(&mut node.host.rng(), SERVERS_TRIED);
-    peers.extend(node.directory.network().stewards.iter().copied());
-    fitness::reaches(node, peers, 1).await
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shelf_net::lane::Lane;
-use shelf_server::fitness::GUARD_CUT_OFF;
+use shelf_server::fitness::{CUT_OFF, GUARD_CUT_OFF};
 use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -36,4 +36,33 @@ fn b1962_b1963_such_guards_raise_an_alarm_and_send_only_newcomers_on() {
     });
     println!("{waits:?}");
     assert!(waits.iter().all(Option::is_some), "{waits:?}");
+}
+
+#[test]
+fn b5011_a_guard_that_is_cut_off_both_ways_raises_an_alarm_with_no_client() {
+    World::run(1, async |world| {
+        let grace = 10 * SECOND;
+        let cluster = Cluster::start(&world, ClusterSpec { grace, ..ClusterSpec::default() });
+        let guard = &cluster.servers[0];
+        cluster.stewards.iter().for_each(|it| it.machine.pause());
+        sleep(4 * grace).await;
+        assert_eq!(guard.metric(CUT_OFF), 0.0, "the stewards' absence is no fault of its own");
+        guard.machine.isolate();
+        sleep(4 * grace).await;
+        assert_eq!(guard.metric(CUT_OFF), 1.0);
+        guard.machine.heal();
+        sleep(2 * grace).await;
+        assert_eq!(guard.metric(CUT_OFF), 0.0);
+    });
+}
+
+#[test]
+fn b5011_a_holder_with_a_store_of_one_slot_has_an_alarm_among_its_metrics() {
+    World::run(2, async |world| {
+        let spec = ClusterSpec { slots: 1, seed_stripes: 0, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, spec);
+        sleep(SECOND).await;
+        let [guard, middle] = [0, 1].map(|it| cluster.servers[it].metric("store_alarm"));
+        assert_eq!([guard, middle], [0.0, 1.0]);
+    });
 }
