@@ -26,7 +26,7 @@ use shelf_storage::{
     fitness::Fitness,
     holder::{Holder, Space},
     repair::{Charge, Repair, drain::Drainer},
-    spares::Spares,
+    spares::{SpareDuty, Spares},
 };
 use shelf_store::{Records, Store};
 
@@ -153,6 +153,11 @@ impl Server {
     /// For tools that put a block straight on the disk: gives its spare copies, as a seal would.
     pub fn give_spare_copies(&self, position: u64) {
         shelf_storage::spares::note_new_block(&self.parts.holder, position);
+    }
+
+    /// What it still owes for spare copies.
+    pub fn spare_duty(&self) -> SpareDuty {
+        Spares::of(&self.parts.holder).map_or(SpareDuty::Unknown, |it| it.duty())
     }
 
     /// The metrics as OpenMetrics text.

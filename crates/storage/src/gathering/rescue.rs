@@ -109,14 +109,12 @@ impl Gatherer {
         read: impl Future<Output = T>,
     ) -> T {
         let (done, outcome) = oneshot::channel();
-        if spares::can_hide(&self.node.directory.current()) {
-            let (gatherer, cache) = (self.clone(), cache.clone());
-            self.node.host.spawn(Pool::Work, async move {
-                if outcome.await.is_err() {
-                    gatherer.take_up(&cache, address).boxed().await;
-                }
-            });
-        }
+        let (gatherer, cache) = (self.clone(), cache.clone());
+        self.node.host.spawn(Pool::Work, async move {
+            if outcome.await.is_err() {
+                gatherer.take_up(&cache, address).boxed().await;
+            }
+        });
         read.inspect(|_| _ = done.send(())).await
     }
 
@@ -141,7 +139,6 @@ impl Gatherer {
         if let Some(known) = all.get(&stripe) {
             return Some(known.clone());
         }
-        spares::can_hide(&self.node.directory.current()).then_some(())?;
         let turn = self.stats.rescues.turns.clone().try_acquire_owned().ok()?;
         let ((done, outcome), gatherer) = (oneshot::channel(), self.clone());
         self.node.host.spawn(Pool::Work, async move {

@@ -83,6 +83,10 @@ impl Bookmark {
     /// Brings it up to `date`, after `elapsed` by the timers.
     pub fn follow(&mut self, date: Duration, elapsed: Duration) {
         self.steady_date = date.min(self.steady_date + CATCHING_UP * elapsed);
+    }
+
+    /// Leaves out the copies that cannot be of use at `date`.
+    pub fn skip_ended(&mut self, date: Duration) {
         let now = Due::at(date);
         // Earlier copies would have ended by now.
         self.given_to = self.given_to.max(now.rounds_earlier(ROUNDS_KEPT));
@@ -154,9 +158,11 @@ mod tests {
         let mut bookmark = Bookmark::new(DATE);
         let wrong = DATE + 100 * ROUND;
         bookmark.follow(wrong, HOUR);
+        bookmark.skip_ended(wrong);
         bookmark.run_ahead(wrong);
         assert_eq!(bookmark.steady_date, DATE + 2 * HOUR);
         bookmark.follow(DATE + HOUR, Duration::ZERO);
+        bookmark.skip_ended(DATE + HOUR);
         assert_eq!(bookmark.given_to, Due::at(DATE + HOUR - 3 * ROUND));
         assert_eq!(bookmark.target(DATE + HOUR), Due::at(DATE + HOUR));
     }

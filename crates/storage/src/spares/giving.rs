@@ -1,11 +1,6 @@
 //! Hands spare copies to random keepers, and forgets who they are (C4).
 
-use std::{
-    collections::BTreeSet,
-    iter::{repeat_with, successors},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, iter::repeat_with, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
@@ -85,11 +80,8 @@ impl Spares {
         let batches = stream::poll_fn(|context| inbox.poll_recv(context)).ready_chunks(BATCH_MAX);
         let give = async |batch: Vec<Due>| {
             let ended = Due::at(self.date()).rounds_earlier(ROUNDS_KEPT);
-            let with_older = |newest: &Due| {
-                successors(Some(*newest), |it| Some(it.rounds_earlier(1)))
-                    .take_while(|it| *it > ended)
-            };
-            let copies = Vec::from_iter(batch.iter().flat_map(with_older));
+            let copies = batch.iter().flat_map(|newest| newest.and_earlier_ones_after(ended));
+            let copies = Vec::from_iter(copies);
             self.give_all(self.own_copies(copies).await).await;
             let mut waiting = self.giving.waiting.lock();
             batch.iter().for_each(|it| _ = waiting.remove(&it.position));
@@ -114,12 +106,15 @@ impl Spares {
 
     /// Otherwise the first few to start, or to upgrade, would keep everything.
     pub(super) async fn until_most_keepers_answer(&self) {
-        let call = Offer { due: Due::default(), urgency: Urgency::Polite };
         let mut pause = FIRST_PAUSE;
-        while self.poll(&call).await.is_none() {
+        while !self.do_most_keepers_answer().await {
             sleep(pause).await;
             pause = self.grace().min(2 * pause);
         }
+    }
+
+    pub(super) async fn do_most_keepers_answer(&self) -> bool {
+        self.poll(&Offer { due: Due::default(), urgency: Urgency::Polite }).await.is_some()
     }
 
     /// The replies of a few random holders, if most of them answer.

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shelf_net::{host::Pool, identity::ServerId, rpc::Busy};
 use shelf_store::SpareCopy;
@@ -16,7 +17,9 @@ use tokio::{
 use super::{
     Due, Spares,
     calls::{Give, Offer, Urgency, Word},
-    ledger::{Claim, Ledger, Room},
+    duty::LAG_USUAL,
+    ledger::{Claim, Ledger, Room, Weakest},
+    restoring::RESTORES_AT_ONCE,
     timetable::{ROUND, ROUNDS_KEPT, ROUNDS_NEEDED},
 };
 use crate::holder::{DiskState, REPAIR_RESERVE_PERCENT, Space};
@@ -33,8 +36,6 @@ const UPKEEP_EVERY: Duration = Duration::from_secs(60);
 const ENDED_MAX: usize = 8192;
 /// How long copies of version 0.7 outlast this holder's own first rounds, for slower givers' sake.
 const UNDATED_KEPT_FOR: Duration = Duration::from_secs(3 * 24 * 3600);
-/// A giver that is further behind the timetable is still catching up.
-const LAG_USUAL: Duration = Duration::from_secs(3600);
 
 pub struct Keeping {
     pub ledger: Mutex<Ledger>,
@@ -63,9 +64,12 @@ impl Spares {
         loop {
             self.bookmark.lock().follow(self.date(), last.elapsed());
             last = Instant::now();
-            for position in self.end_claims() {
-                let _disk = self.keeping.disk.lock().await;
-                self.erase(position).await;
+            let ended = stream::iter(self.ended_claims());
+            ended.for_each_concurrent(RESTORES_AT_ONCE, |it| self.end(it)).await;
+            let room = self.room();
+            let crowded_out = self.keeping.ledger.lock().trim(room);
+            for copy in crowded_out {
+                self.erase_in_turn(copy.position).await;
             }
             self.metrics.copies.set(self.store.spare_len() as i64);
             sleep(UPKEEP_EVERY).await;
@@ -99,6 +103,7 @@ impl Spares {
             had_copies |= !found.is_empty();
             for copy in found {
                 self.keeping.ledger.lock().adopt(copy.position, copy.round);
+                self.restoring.note_found(copy.position);
             }
             self.metrics.copies.set(self.store.spare_len() as i64);
             sleep(began.elapsed().min(UPKEEP_EVERY)).await;
@@ -106,8 +111,8 @@ impl Spares {
         self.keeping.had_copies.get_or_init(|| had_copies);
     }
 
-    /// Ends the claims that have run out, or have no room. Returns the copies that must go.
-    fn end_claims(&self) -> Vec<u64> {
+    /// Some of the claims that have run out, but none on a copy that may be its block's last.
+    fn ended_claims(&self) -> Vec<Weakest> {
         let room = self.room();
         let mut bookmark = self.bookmark.lock();
         let date = bookmark.steady_date;
@@ -121,13 +126,30 @@ impl Spares {
         let are_undated_replaced = date > bookmark.undated_until;
         drop(bookmark);
 
-        let mut ledger = self.keeping.ledger.lock();
-        let mut gone = ledger.end_before(Due::at(date).rounds_earlier(ROUNDS_KEPT), ENDED_MAX);
-        if are_undated_replaced {
-            gone.extend(ledger.end_undated(ENDED_MAX));
+        let ledger = self.keeping.ledger.lock();
+        let ended = ledger.ended(Due::at(date).rounds_earlier(ROUNDS_KEPT), are_undated_replaced);
+        ended.filter(|it| !self.restoring.is_owed(it.position())).take(ENDED_MAX).collect()
+    }
+
+    /// Ends a claim that has run out, if its block is known to have a saved copy.
+    async fn end(self: &Arc<Self>, claim: Weakest) {
+        let position = claim.position();
+        let may_end = match self.on_disk(move |store| store.get_spare(position)).await {
+            Some(block) => self.may_let_go(block).await,
+            None => !self.store.has_spare(position),
+        };
+        if may_end {
+            self.keeping.ledger.lock().remove(claim);
+            self.erase_in_turn(position).await;
+        } else {
+            self.restoring.doubt(position);
         }
-        gone.extend(ledger.trim(room).iter().map(|it| it.position));
-        gone
+    }
+
+    /// Erases a copy, whoever claims it.
+    pub(super) async fn discard(&self, position: u64) {
+        self.keeping.ledger.lock().forget(position);
+        self.erase_in_turn(position).await;
     }
 
     pub(super) fn consider(&self, peer: &ServerId, offer: &Offer) -> Result<Word, Busy> {
@@ -152,8 +174,10 @@ impl Spares {
         let spares = self.clone();
         self.node.host.spawn(Pool::Work, async move {
             let _turn = turn;
-            let _disk = spares.keeping.disk.lock().await;
+            let disk = spares.keeping.disk.lock().await;
+            let mut pushed_out = None;
             if let Some(position) = gone {
+                pushed_out = spares.on_disk(move |store| store.get_spare(position)).await;
                 spares.erase(position).await;
             }
             let newest = spares.keeping.ledger.lock().newest(position);
@@ -165,8 +189,18 @@ impl Spares {
             // A saved block may have taken its room meanwhile.
             spares.erase(position).await;
             spares.metrics.copies.set(spares.store.spare_len() as i64);
+            drop(disk);
+            // In a full fleet, copies end in this way and not by their date.
+            if let Some(block) = pushed_out {
+                spares.may_let_go(block).await;
+            }
         });
         Ok(true)
+    }
+
+    async fn erase_in_turn(&self, position: u64) {
+        let _disk = self.keeping.disk.lock().await;
+        self.erase(position).await;
     }
 
     /// Erases a copy, unless somebody claims it.

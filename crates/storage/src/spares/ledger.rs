@@ -47,7 +47,7 @@ pub struct Ledger {
 
 /// What gives way next.
 #[derive(Clone, Copy)]
-enum Weakest {
+pub enum Weakest {
     /// Its block has two newer copies.
     Extra(Claim),
     Undated(u64),
@@ -60,6 +60,15 @@ impl Claim {
 
     fn first_of(round: u32, position: u64) -> Self {
         Self { due: Due { round, position }, giver: Self::UNKNOWN }
+    }
+}
+
+impl Weakest {
+    pub fn position(self) -> u64 {
+        match self {
+            Self::Extra(claim) | Self::Needed(claim) => claim.due.position,
+            Self::Undated(position) => position,
+        }
     }
 }
 
@@ -121,12 +130,13 @@ impl Ledger {
         }
     }
 
-    /// Takes a claim that [`Self::word`] allows. Returns the position of any copy that must go for it.
+    /// Takes a claim that [`Self::word`] allows. Returns the position of any that it pushed out.
     pub fn take(&mut self, claim: Claim, urgency: Urgency, room: Room) -> Option<u64> {
         let room = Room { is_overfull: room.is_overfull && urgency != Urgency::PassedOn, ..room };
         let loser = self.weakest(room).filter(|_| self.len() >= room.claims);
         self.insert(claim);
-        self.remove(loser?)
+        self.remove(loser?);
+        loser.map(Weakest::position)
     }
 
     /// Lists a copy that was found on the disk.
@@ -152,17 +162,19 @@ impl Ledger {
         gone
     }
 
-    /// Ends up to `count` claims that were due before `end`. Returns where copies must go.
-    pub fn end_before(&mut self, end: Due, count: usize) -> Vec<u64> {
-        let ended = self.claims.keys().take_while(|it| it.due < end).take(count);
-        let ended = Vec::from_iter(ended.copied());
-        ended.into_iter().filter_map(|it| self.remove(Weakest::Extra(it))).collect()
+    /// The claims that were due before `end`, and then the copies of version 0.7 if those have ended.
+    pub fn ended(&self, end: Due, has_0_7_ended: bool) -> impl Iterator<Item = Weakest> {
+        let dated = self.claims.keys().copied().take_while(move |it| it.due < end);
+        let undated = self.undated.iter().copied().take_while(move |_| has_0_7_ended);
+        dated.map(Weakest::Extra).chain(undated.map(Weakest::Undated))
     }
 
-    /// The same for the copies of version 0.7.
-    pub fn end_undated(&mut self, count: usize) -> Vec<u64> {
-        let ended = Vec::from_iter(self.undated.iter().take(count).copied());
-        ended.into_iter().filter_map(|it| self.remove(Weakest::Undated(it))).collect()
+    /// Ends every claim on the copy at `position`.
+    pub fn forget(&mut self, position: u64) {
+        self.undated.remove(&position);
+        while let Some(claim) = self.newest(position) {
+            self.remove(Weakest::Extra(claim));
+        }
     }
 
     fn len(&self) -> usize {
@@ -186,7 +198,7 @@ impl Ledger {
     }
 
     /// Returns its position, if that was the last claim there.
-    fn remove(&mut self, weakest: Weakest) -> Option<u64> {
+    pub fn remove(&mut self, weakest: Weakest) -> Option<u64> {
         let position = match weakest {
             Weakest::Undated(position) => {
                 self.undated.remove(&position);
@@ -271,7 +283,8 @@ mod tests {
         }
         assert_eq!(give(&mut ledger, 9, 1, Polite, room), Word::NoRoom);
         assert_eq!(ledger.newest(1).map(|it| ledger.count(it)), Some(2));
-        assert_eq!(ledger.end_before(Due { round: 9, position: 0 }, 10), [2]);
+        let ended = Vec::from_iter(ledger.ended(Due { round: 9, position: 0 }, false));
+        assert_eq!(Vec::from_iter(ended.into_iter().filter_map(|it| ledger.remove(it))), [2]);
         assert_eq!(
             ledger.trim(Room { claims: 0, ..room }),
             [SpareCopy { position: 1, round: Some(9) }]

@@ -7,6 +7,7 @@
 
 mod bookmark;
 pub mod calls;
+mod duty;
 mod givers;
 mod giving;
 mod handing_on;
@@ -14,6 +15,7 @@ mod keeping;
 mod ledger;
 mod losses;
 mod reminding;
+mod restoring;
 mod rounds;
 mod shares;
 mod showing;
@@ -45,7 +47,6 @@ use shelf_store::Store;
 use tokio::{sync::mpsc::Sender, time::Instant};
 
 pub(crate) use self::showing::{SEEK_CALL_MAX, ask_public_holders};
-pub use self::timetable::{Due, ROUND};
 use self::{
     bookmark::Bookmark,
     calls::{Emptied, Give, HowFarAhead, Offer, Remind, Seek, Shelter},
@@ -53,8 +54,13 @@ use self::{
     handing_on::Ousted,
     keeping::Keeping,
     reminding::Reminding,
+    restoring::Restoring,
     shares::Shares,
     showing::Showing,
+};
+pub use self::{
+    duty::SpareDuty,
+    timetable::{Due, ROUND},
 };
 use crate::{holder::Holder, repair::Repair};
 
@@ -67,6 +73,8 @@ pub struct Spares {
     started: Instant,
     /// Whether the disk had a bookmark at the start.
     has_run_before: bool,
+    /// Whether it had saved blocks then.
+    had_blocks: bool,
     bookmark: Mutex<Bookmark>,
     /// The holders that have lately said that they were emptied. The roster bounds it.
     emptied: Mutex<BTreeSet<ServerId>>,
@@ -75,6 +83,7 @@ pub struct Spares {
     /// The copies that wait for another keeper.
     ousted: Sender<Ousted>,
     reminding: Reminding,
+    restoring: Restoring,
     shares: Shares,
     showing: Showing,
     metrics: Metrics,
@@ -89,8 +98,8 @@ struct Metrics {
 }
 
 /// Whether a fleet has anywhere to hide a copy. In a smaller one, a raid on one stripe's public
-/// holders takes nearly every server.
-pub(crate) fn can_hide(roster: &Roster) -> bool {
+/// holders takes nearly every server. It decides only whether to give: copies that exist are used.
+fn can_hide(roster: &Roster) -> bool {
     holder_count(roster) > COPIES * (PARITY_COLUMNS + 1)
 }
 
@@ -98,9 +107,14 @@ fn holder_count(roster: &Roster) -> usize {
     HOLDER_HOUSES.iter().map(|it| roster.admitted_in(*it).len()).sum()
 }
 
+/// Whether the fleet may have spare copies, though it may have shrunk since they were given.
+pub(crate) fn may_exist(holder: &Holder) -> bool {
+    Spares::of(holder).is_some_and(|it| it.are_in_use())
+}
+
 /// Has `holder` give its spare copies of a block that has just been saved for the first time.
 pub fn note_new_block(holder: &Holder, position: u64) {
-    if let Some(spares) = Spares::of(holder) {
+    if let Some(spares) = Spares::of(holder).filter(|it| it.has_begun_giving()) {
         spares.note_arrival(position);
         spares.queue_new_block(position);
         spares.plan_reminders(position);
@@ -129,6 +143,7 @@ impl Spares {
         let spares = Arc::new(Self {
             node: node.clone(),
             store: holder.store().clone(),
+            had_blocks: !holder.store().is_empty(),
             holder,
             repair,
             started: Instant::now(),
@@ -139,6 +154,7 @@ impl Spares {
             keeping: Keeping::new(),
             ousted,
             reminding: Reminding::new(),
+            restoring: Restoring::default(),
             shares: Shares::default(),
             showing: Showing::new(),
             metrics: Metrics::new(registry),
@@ -164,30 +180,42 @@ impl Spares {
             own.shelter(peer, block);
             ready(())
         });
+        // It still lists the holders that were revoked while this server was down.
+        let first_roster = node.directory.current();
         node.host.spawn(Pool::Work, async move {
-            spares.until_of_use().await;
+            spares.until(|| spares.is_holder()).await;
             tokio::join!(
                 biased;
                 spares.run_keeper(),
                 spares.run_rounds(),
                 spares.give_new_blocks(new_blocks),
                 spares.give_reminders(),
+                spares.find_orphans(first_roster),
                 spares.restore_orphans(),
                 spares.hand_on_ousted(ousted_inbox),
             );
         });
     }
 
-    /// The spare copies of `holder`, unless a test runs it alone or the fleet is too small for them.
+    /// The spare copies of `holder`, unless a test runs it alone.
     pub fn of(holder: &Holder) -> Option<Arc<Self>> {
-        let spares = holder.spares.get().and_then(Weak::upgrade);
-        spares.filter(|it| can_hide(&it.node.directory.current()))
+        holder.spares.get().and_then(Weak::upgrade)
     }
 
-    async fn until_of_use(&self) {
+    /// A holder begins once the fleet is large enough, and goes on if it shrinks.
+    fn has_begun_giving(&self) -> bool {
+        self.bookmark.lock().given_to != Due::default() || can_hide(&self.node.directory.current())
+    }
+
+    fn are_in_use(&self) -> bool {
+        self.has_begun_giving() || self.store.spare_len() > 0
+    }
+
+    /// Waits for a roster under which `is_ready`.
+    async fn until(&self, is_ready: impl Fn() -> bool) {
         let directory = &self.node.directory;
         let mut generation = directory.generation();
-        while !self.is_holder() || !can_hide(&directory.current()) {
+        while !is_ready() {
             generation = directory.changed(generation).await;
         }
     }
@@ -199,7 +227,8 @@ impl Spares {
 
     /// Whether it has started on an empty disk, and so has lost the copies that it kept.
     pub fn was_emptied(&self) -> bool {
-        !self.has_run_before && self.keeping.had_copies.get() != Some(&true)
+        // A resize drops the bookmark, but no block.
+        !self.has_run_before && !self.had_blocks && self.keeping.had_copies.get() != Some(&true)
     }
 
     fn date(&self) -> Duration {

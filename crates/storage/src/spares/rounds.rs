@@ -19,6 +19,7 @@ const FIRST_POLLS: u32 = 4;
 
 impl Spares {
     pub(super) async fn run_rounds(self: &Arc<Self>) {
+        self.until(|| self.has_begun_giving()).await;
         let mut losses = Losses::new(self.node.directory.current());
         let mut polls_left = FIRST_POLLS;
         let mut is_restart = self.has_run_before;
@@ -66,7 +67,7 @@ impl Spares {
 
     async fn give_what_is_due(&self) {
         let date = self.date();
-        self.bookmark.lock().follow(date, Duration::ZERO);
+        self.bookmark.lock().skip_ended(date);
         let target = self.bookmark.lock().target(date);
         loop {
             // However long repair takes, the timetable itself goes on (B3821).

@@ -8,25 +8,21 @@ use std::{collections::BTreeMap, hash::Hash, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, Shared, join_all, ready},
-    stream::{self, FuturesUnordered},
+    future::{BoxFuture, Shared, join_all},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use shelf_format::{Block, BlockAddress, COLUMNS, CheckedBlock};
 use shelf_net::{identity::ServerId, placement, roster::Operator, rpc::Busy};
 use shelf_node::{Node, bucket::TokenBucket, expiring::Expiring};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{
     Spares,
     calls::{Seek, Urgency},
     ledger::Claim,
 };
-use crate::{
-    holder::calls::{Get, Held},
-    known::{Inquiry, Reach},
-    orphans::Loss,
-};
+use crate::holder::calls::Get;
 
 /// How long a public holder has to send a block.
 const PUBLIC_CALL_MAX: Duration = Duration::from_secs(2);
@@ -34,7 +30,7 @@ const PASS_ON_CALL_MAX: Duration = Duration::from_millis(1500);
 /// The longest that an honest answer to a [`Seek`] takes.
 pub const SEEK_CALL_MAX: Duration = Duration::from_secs(9);
 /// With one new keeper, a spy would be the last in line after a dozen questions.
-const NEW_KEEPERS: usize = 2;
+pub(super) const NEW_KEEPERS: usize = 2;
 /// Keepers that are tried for each of them.
 const DRAWS: usize = 3;
 const PASSED_ON_FOR: Duration = Duration::from_secs(600);
@@ -53,8 +49,6 @@ const FAVOUR_SHARES: usize = 2;
 const FAVOURS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// Beyond an operator's share, so that a small disk serves a few whole stripes.
 const FAVOURS_MIN: usize = 4 * COLUMNS + 8;
-const POSITIONS_PER_STEP: usize = 4096;
-const RESTORES_AT_ONCE: usize = 32;
 
 type Once<T> = Shared<BoxFuture<'static, T>>;
 
@@ -65,7 +59,16 @@ pub struct Showing {
     /// Blocks that a courier has found, so that the next need not search.
     sheltered: Mutex<Expiring<BlockAddress, CheckedBlock>>,
     /// The copies that were passed on or saved for each operator. They may be its own inventions.
-    favours: Mutex<BTreeMap<Operator, (Instant, usize)>>,
+    favours: Mutex<BTreeMap<Account, (Instant, usize)>>,
+}
+
+/// Whom a copy that is passed on or saved counts against.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Account {
+    Of(Operator),
+    /// All copies that turn out to be last ones only when they end. Any invented block is so, so
+    /// this is small. One saved column is enough for repair to save its stripe.
+    Ended,
 }
 
 impl Showing {
@@ -163,14 +166,15 @@ impl Spares {
         let position = Some(address.position()).filter(|it| self.store.has_spare(*it))?;
         let block = self.on_disk(move |store| store.get_spare(position)).await?;
         let is_passed_on = self.showing.passed_on.lock().get(&position).is_some();
-        (block.address == address && (is_passed_on || self.grant_favour(asker))).then_some(())?;
+        (block.address == address && (is_passed_on || self.grant_favour(Account::Of(asker))))
+            .then_some(())?;
         self.pass_on(&block).await;
         self.metrics.shown.inc();
         Some(block)
     }
 
     /// Gives the block to new keepers, and forgets who they are.
-    fn pass_on(self: &Arc<Self>, block: &CheckedBlock) -> Once<()> {
+    pub(super) fn pass_on(self: &Arc<Self>, block: &CheckedBlock) -> Once<()> {
         let give = |(spares, block): (Arc<Self>, CheckedBlock)| async move {
             let position = block.address.position();
             // It ranks with the block's newest copy.
@@ -189,60 +193,20 @@ impl Spares {
         once(&self.showing.passed_on, block.address.position(), all.map(drop))
     }
 
-    fn grant_favour(&self, operator: Operator) -> bool {
+    pub(super) fn grant_favour(&self, account: Account) -> bool {
         let roster = self.node.directory.current();
         // Nobody knows who gave the copies that were on the disk at the start. Losing a third of
         // the fleet orphans one in 27, but losing its founders while it grows may orphan them all.
-        let share = match operator {
-            Claim::UNKNOWN if roster.is_growing() => self.store.slots(),
-            Claim::UNKNOWN => self.store.slots() / 64,
-            _ => self.shares.of(&roster, operator, FAVOUR_SHARES * self.room().claims),
+        let share = match account {
+            Account::Of(Claim::UNKNOWN) if roster.is_growing() => self.store.slots(),
+            Account::Of(Claim::UNKNOWN) | Account::Ended => self.store.slots() / 64,
+            Account::Of(it) => self.shares.of(&roster, it, FAVOUR_SHARES * self.room().claims),
         };
         let (now, mut favours) = (Instant::now(), self.showing.favours.lock());
         favours.retain(|_, (since, _)| now < *since + FAVOURS_FOR);
-        let (_, count) = favours.entry(operator).or_insert((now, 0));
+        let (_, count) = favours.entry(account).or_insert((now, 0));
         *count += 1;
         *count <= FAVOURS_MIN + share
-    }
-
-    /// After holders have left the roster, saves each spare copy whose block has no other (R12).
-    /// Repair then treats it as any last copy that is out of place.
-    pub(super) async fn restore_orphans(self: &Arc<Self>) {
-        let directory = &self.node.directory;
-        let (mut generation, mut before) = (directory.generation(), None);
-        let mut last = directory.current();
-        loop {
-            // Most such blocks are decoded meanwhile.
-            sleep(self.grace()).await;
-            let now = directory.current();
-            let loss = Arc::new(Loss { admitted: last, before, now: now.clone() });
-            let mut from = loss.is_any().then_some(0);
-            while let Some(start) = from {
-                let positions = self.store.spare_positions(start.., POSITIONS_PER_STEP);
-                from = positions.last().and_then(|it| it.checked_add(1));
-                let loss = loss.clone();
-                let orphans = self.node.host.blocking(move || loss.orphans(positions)).await;
-                let restore = |position| self.restore(position).map(drop);
-                stream::iter(orphans).for_each_concurrent(RESTORES_AT_ONCE, restore).await;
-            }
-            (last, before) = (now.clone(), Some(now));
-            generation = directory.changed(generation).await;
-        }
-    }
-
-    async fn restore(self: &Arc<Self>, position: u64) -> Option<()> {
-        let giver = self.keeping.ledger.lock().giver(position)?;
-        (!self.store.contains_at(position) && self.grant_favour(giver)).then_some(())?;
-        self.pace(NEW_KEEPERS).await;
-        let block = self.on_disk(move |store| store.get_spare(position)).await?;
-        // Even the question shows the keeper.
-        self.pass_on(&block).await;
-        let peers = self.node.peers.background();
-        let inquiry = Inquiry { node: &self.node, peers: &peers, least: Held::Saved };
-        let claims = inquiry.claims(vec![block.address], Reach::Rightful).await;
-        // One holder's word may be a spy's.
-        (claims.filter(|(_, held)| ready(!held.is_empty())).count().await < 2).then_some(())?;
-        self.holder.keep_last_copy(block).await.ok().map(|()| _ = self.metrics.restored.inc())
     }
 }
 

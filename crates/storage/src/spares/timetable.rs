@@ -14,6 +14,8 @@ pub const ROUND: Duration = Duration::from_secs(9 * 24 * 3600);
 pub const ROUNDS_KEPT: u32 = COPIES as u32;
 /// How many of a block's copies always fit, unless repair has overfilled the fleet.
 pub const ROUNDS_NEEDED: u32 = 2;
+/// No block is due more copies at once, whatever the dates say.
+const COPIES_MAX: usize = 16;
 const POSITIONS_PER_SECOND: u64 = u64::MAX / ROUND.as_secs();
 
 /// A moment of the timetable: the one at which `round` comes to `position`. Earlier ones sort first.
@@ -41,6 +43,12 @@ impl Due {
 
     pub fn rounds_earlier(self, rounds: u32) -> Self {
         Self { round: self.round.saturating_sub(rounds), ..self }
+    }
+
+    /// This copy and the earlier ones of its block, as far as they are due after `end`.
+    pub fn and_earlier_ones_after(self, end: Self) -> impl Iterator<Item = Self> {
+        let rounds = (0..=self.round).rev().take(COPIES_MAX);
+        rounds.map(move |round| Self { round, ..self }).take_while(move |it| *it > end)
     }
 
     /// The very next moment.
@@ -77,5 +85,18 @@ mod tests {
         assert_eq!(last(start + ROUND / 3), Due { round: 2300, position });
         assert_eq!([0, 1, 2].map(|it| last(start + it * ROUND).giver()), [1, 2, 0]);
         assert_eq!(Due { round: 7, position: u64::MAX }.next(), Due { round: 8, position: 0 });
+    }
+
+    #[test]
+    fn b5009_a_new_block_is_due_few_copies_at_any_date() {
+        let count = |newest: Due, date| {
+            let end = Due::at(date).rounds_earlier(ROUNDS_KEPT);
+            newest.and_earlier_ones_after(end).take(1000).count()
+        };
+        let today = Due::at(2300 * ROUND).last_for(7);
+        assert_eq!(count(today, 2300 * ROUND), 3);
+        assert_eq!(count(Due { round: 0, position: 7 }, Duration::ZERO), 1);
+        assert_eq!(count(today, Duration::ZERO), COPIES_MAX);
+        assert_eq!(count(today, Duration::MAX), 0);
     }
 }

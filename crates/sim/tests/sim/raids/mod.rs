@@ -4,6 +4,7 @@ mod abuse;
 mod aimed;
 mod churn;
 mod full_size;
+mod last_copies;
 mod raider;
 mod restarts;
 mod room;
@@ -33,7 +34,7 @@ use shelf_net::{
 use shelf_server::{
     holder::PUBLISH_FILL_PERCENT,
     spares::{
-        Due,
+        Due, SpareDuty,
         calls::{Give, Seek, Urgency},
     },
 };
@@ -105,6 +106,11 @@ fn blocks_short_of(cluster: &Cluster, stripes: &[StripeName], due: usize) -> usi
         keepers(cluster, block).into_iter().filter(|it| !it.store().contains(&block)).count()
     };
     stripes.iter().copied().flat_map(addresses).filter(|it| copies(*it) < due).count()
+}
+
+/// What the working holders say that they owe.
+fn duties(cluster: &Cluster) -> BTreeSet<SpareDuty> {
+    working(cluster).filter_map(|it| it.with(|it| it.spare_duty())).collect()
 }
 
 fn freeze(cluster: &Cluster, servers: &BTreeSet<ServerId>) {

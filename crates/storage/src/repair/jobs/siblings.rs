@@ -132,7 +132,7 @@ impl Repair {
                 );
                 if gone.iter().filter(|it| !busy.contains(it)).count() <= PARITY_COLUMNS {
                     takers.extend(gone.iter().map(|it| (*it, suspects.takers(it, &groups[it]))));
-                } else if spares::can_hide(&self.node.directory.current()) {
+                } else if spares::may_exist(&self.holder) {
                     // Its suspects stay, so that the keepers are asked again if this fails.
                     let waited = gone.iter().map(|it| suspects.graces(it)).max().unwrap_or(0);
                     if waited >= self.graces_before_keepers(stripe, &groups) {
