@@ -36,6 +36,8 @@ const REPAIR_PERCENT_MAX: u64 = 70;
 /// What repair leaves to other calls, however few there are.
 const READ_PERCENT: u64 = 10;
 const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
+/// A plan with a port may keep so many blocks that giving their spare copies takes up to 11% of it.
+const SPARE_COPY_PERCENT_MAX: u64 = 3 * SPARE_COPY_PERCENT;
 /// What lanes and calls may take together. The rest covers the bursts that the throttle allows.
 const SHARED_PERMILLE: u64 = 975;
 /// What packets' headers leave of a port.
@@ -247,6 +249,11 @@ impl Limits {
     /// The part of [`Self::call_budget`] that repair leaves, and spare copies may take.
     pub fn spare_copy_budget(&self) -> Option<u64> {
         self.share(SPARE_COPY_PERCENT)
+    }
+
+    /// What spare copies may take while repair rests.
+    pub fn spare_copy_rate_max(&self) -> Option<u64> {
+        self.share(if self.port.is_some() { SPARE_COPY_PERCENT_MAX } else { SPARE_COPY_PERCENT })
     }
 
     fn share(&self, percent: u64) -> Option<u64> {

@@ -1,12 +1,14 @@
 //! What holders ask each other about spare copies. `docs/reference/calls.md` describes each call.
 //!
-//! Version 0.7 used the kinds 210 to 212.
+//! Version 0.7 used the kinds 210 to 212, and version 0.8 used 218.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress};
 use shelf_net::rpc::Call;
 
-use super::{Due, bookmark::Lead};
+use super::{Due, lead::Lead};
 
 /// What a copy may push out of a full keeper.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,9 +55,26 @@ pub struct Emptied;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Remind(pub Vec<u64>);
 
-/// Asks until when the callee keeps ahead of the timetable.
+/// Asks for the callee's date, and how far it keeps ahead of the timetable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HowFarAhead;
+pub struct AskBearings;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bearings {
+    /// Since 1970, by the callee's own clock. No value is too large to reckon with.
+    minutes: u32,
+    pub(super) lead: Lead,
+}
+
+impl Bearings {
+    pub(super) fn new(date: Duration, lead: Lead) -> Self {
+        Self { minutes: (date.as_secs() / 60).try_into().unwrap_or(u32::MAX), lead }
+    }
+
+    pub(super) fn date(&self) -> Duration {
+        Duration::from_secs(60 * u64::from(self.minutes))
+    }
+}
 
 /// Asks the callee to get up to 24 blocks: from their public holders, or else from its own disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,7 +116,7 @@ impl Call for Remind {
     type Reply = bool;
 }
 
-impl Call for HowFarAhead {
-    const KIND: u8 = 218;
-    type Reply = Lead;
+impl Call for AskBearings {
+    const KIND: u8 = 220;
+    type Reply = Bearings;
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shelf_net::placement::HOLDER_HOUSES;
 
-use super::{Due, Spares, can_hide};
+use super::{Spares, can_hide};
 
 /// A giver that is further behind the timetable is still catching up.
-pub(super) const LAG_USUAL: Duration = Duration::from_secs(3600);
+const LAG_USUAL: Duration = Duration::from_secs(3600);
 
 /// The worst that holds for one holder. Worse ones sort later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,9 +51,10 @@ impl Spares {
         self.restoring.owed_len().or(had_none.then_some(0))
     }
 
-    fn is_behind(&self) -> bool {
+    /// Whether copies have been due for long, or will be once the fleet has settled.
+    pub(super) fn is_behind(&self) -> bool {
         let (date, bookmark) = (self.date(), self.bookmark.lock());
-        let expected = Due::at(date.saturating_sub(LAG_USUAL));
-        bookmark.given_to < expected.rounds_later(bookmark.rounds_ahead(date))
+        let is_late = bookmark.given_to.date() + LAG_USUAL < bookmark.lead.applied_to(date);
+        is_late || bookmark.backlog.is_some() || bookmark.is_crossing
     }
 }

@@ -7,8 +7,9 @@ use parking_lot::Mutex;
 use shelf_format::{BLOCK_BYTES, CheckedBlock};
 use shelf_net::{
     identity::{Contact, ServerId},
-    placement,
-    rpc::{Call, CallError},
+    placement::{self, HOLDER_HOUSES},
+    roster::Member,
+    rpc::CallError,
 };
 use shelf_node::{Node, bucket::TokenBucket};
 use tokio::{
@@ -44,19 +45,23 @@ const QUEUE_MAX: usize = 1 << 18;
 
 pub struct Giving {
     pace: Mutex<TokenBucket>,
-    /// The newest copy of each new block, which stands for its older ones too.
-    queue: Sender<Due>,
+    /// While repair is busy, a block counts as so many, since repair has lent the difference.
+    cost_beside_repair: usize,
+    /// The copies that each new block is due.
+    queue: Sender<Vec<Due>>,
     /// The positions of those, until they have been given.
     waiting: Mutex<BTreeSet<u64>>,
 }
 
 impl Giving {
     /// Also returns the other end of the queue, for [`Spares::give_new_blocks`].
-    pub fn new(node: &Node) -> (Self, Receiver<Due>) {
+    pub fn new(node: &Node) -> (Self, Receiver<Vec<Due>>) {
         let (queue, inbox) = mpsc::channel(QUEUE_MAX);
-        let rate = node.limits.spare_copy_budget().unwrap_or(RATE_USUAL);
+        let rate = node.limits.spare_copy_rate_max().unwrap_or(RATE_USUAL);
+        let own = node.limits.spare_copy_budget().unwrap_or(RATE_USUAL);
+        let cost_beside_repair = (rate / own.max(1)).max(1) as usize;
         let pace = Mutex::new(TokenBucket::new(rate, Duration::from_secs(1), Instant::now()));
-        (Self { pace, queue, waiting: Mutex::default() }, inbox)
+        (Self { pace, cost_beside_repair, queue, waiting: Mutex::default() }, inbox)
     }
 
     /// Whether copies of the new block at `position` have yet to be given.
@@ -68,23 +73,26 @@ impl Giving {
 impl Spares {
     /// Queues the very copies that a block at `position` would have if it were old (R2).
     pub(super) fn queue_new_block(&self, position: u64) {
-        let newest = self.bookmark.lock().given_to.last_for(position);
+        let bookmark = self.bookmark.lock();
+        // Just after a start the clock may be wrong, and the bookmark's date is better.
+        let date = if self.is_date_known() { self.date() } else { bookmark.steady_date };
+        let ended = Due::at(date).rounds_earlier(ROUNDS_KEPT);
+        let copies = bookmark.given_to.last_for(position).and_earlier_ones_after(ended);
+        let copies = Vec::from_iter(copies.filter(|it| bookmark.has_passed(*it)));
+        drop(bookmark);
         let mut waiting = self.giving.waiting.lock();
         // The next rounds make up for one that is dropped.
-        if self.giving.queue.try_send(newest).is_ok() {
+        if !copies.is_empty() && self.giving.queue.try_send(copies).is_ok() {
             waiting.insert(position);
         }
     }
 
-    pub(super) async fn give_new_blocks(self: &Arc<Self>, mut inbox: Receiver<Due>) {
+    pub(super) async fn give_new_blocks(self: &Arc<Self>, mut inbox: Receiver<Vec<Due>>) {
         let batches = stream::poll_fn(|context| inbox.poll_recv(context)).ready_chunks(BATCH_MAX);
-        let give = async |batch: Vec<Due>| {
-            let ended = Due::at(self.date()).rounds_earlier(ROUNDS_KEPT);
-            let copies = batch.iter().flat_map(|newest| newest.and_earlier_ones_after(ended));
-            let copies = Vec::from_iter(copies);
-            self.give_all(self.own_copies(copies).await).await;
+        let give = async |batch: Vec<Vec<Due>>| {
+            self.give_all(self.own_copies(batch.concat()).await).await;
             let mut waiting = self.giving.waiting.lock();
-            batch.iter().for_each(|it| _ = waiting.remove(&it.position));
+            batch.iter().flatten().for_each(|it| _ = waiting.remove(&it.position));
         };
         batches.for_each_concurrent(BATCHES_AT_ONCE, give).await;
     }
@@ -113,19 +121,14 @@ impl Spares {
         }
     }
 
+    /// Asks a few random holders.
     pub(super) async fn do_most_keepers_answer(&self) -> bool {
-        self.poll(&Offer { due: Due::default(), urgency: Urgency::Polite }).await.is_some()
-    }
-
-    /// The replies of a few random holders, if most of them answer.
-    pub(super) async fn poll<C: Call>(&self, call: &C) -> Option<Vec<C::Reply>> {
-        let roster = self.node.directory.current();
-        let peers = self.node.peers.background();
+        let (roster, peers) = (self.node.directory.current(), self.node.peers.background());
+        let call = Offer { due: Due::default(), urgency: Urgency::Polite };
         let draw = |_| placement::holders(roster.ring(), self.lot()).first().map(|it| it.contact);
         let polled = Vec::from_iter((0..HOLDERS_POLLED).filter_map(draw));
-        let replies = join_all(polled.iter().map(|it| peers.call(it, call, CALL_MAX))).await;
-        let replies = Vec::from_iter(replies.into_iter().flatten());
-        (2 * replies.len() > HOLDERS_POLLED).then_some(replies)
+        let replies = join_all(polled.iter().map(|it| peers.call(it, &call, CALL_MAX))).await;
+        2 * replies.iter().flatten().count() > HOLDERS_POLLED
     }
 
     /// Tries one keeper after another. Returns false if too few answered to tell that none has room.
@@ -174,6 +177,7 @@ impl Spares {
     }
 
     /// A random holder that `suits`, and whose operator has nothing to do with the block at `position`.
+    /// If the fleet has no such operator, it is a server that lacks the block, of any but this one's.
     pub(super) fn draw_keeper(
         &self,
         position: u64,
@@ -182,10 +186,15 @@ impl Spares {
         let roster = self.node.directory.current();
         let mut known = placement::holders(roster.ring(), position);
         known.extend(placement::holders(roster.settled_ring(), position));
-        known.extend(roster.admitted(&self.node.id));
+        let me = roster.admitted(&self.node.id);
+        known.extend(me);
+        let is_stranger = |it: &Member| known.iter().all(|other| other.operator != it.operator);
+        let is_apart =
+            |it: &Member| !known.contains(&it) && me.is_none_or(|me| me.operator != it.operator);
+        let has_strangers = HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)).any(is_stranger);
         let lots = repeat_with(|| self.lot()).take(LOTS_MAX);
         lots.flat_map(|lot| placement::holders(roster.ring(), lot))
-            .filter(|it| known.iter().all(|other| other.operator != it.operator))
+            .filter(|it| if has_strangers { is_stranger(it) } else { is_apart(it) })
             .find(|it| suits(&it.id()))
             .map(|it| it.contact)
     }
@@ -197,7 +206,8 @@ impl Spares {
 
     /// Waits until this many more blocks may be sent.
     pub(super) async fn pace(&self, blocks: usize) {
-        let due = self.giving.pace.lock().take(Instant::now(), blocks * BLOCK_BYTES);
+        let cost = if self.repair.is_busy() { self.giving.cost_beside_repair } else { 1 };
+        let due = self.giving.pace.lock().take(Instant::now(), cost * blocks * BLOCK_BYTES);
         sleep_until(due).await;
     }
 }

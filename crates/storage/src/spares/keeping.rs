@@ -17,7 +17,6 @@ use tokio::{
 use super::{
     Due, Spares,
     calls::{Give, Offer, Urgency, Word},
-    duty::LAG_USUAL,
     ledger::{Claim, Ledger, Room, Weakest},
     restoring::RESTORES_AT_ONCE,
     timetable::{ROUND, ROUNDS_KEPT, ROUNDS_NEEDED},
@@ -62,10 +61,12 @@ impl Spares {
         let mut last = self.started;
         self.recover().await;
         loop {
-            self.bookmark.lock().follow(self.date(), last.elapsed());
-            last = Instant::now();
-            let ended = stream::iter(self.ended_claims());
-            ended.for_each_concurrent(RESTORES_AT_ONCE, |it| self.end(it)).await;
+            if self.are_in_use() && self.check_date().await {
+                self.bookmark.lock().follow(self.date(), last.elapsed());
+                last = Instant::now();
+                let ended = stream::iter(self.ended_claims());
+                ended.for_each_concurrent(RESTORES_AT_ONCE, |it| self.end(it)).await;
+            }
             let room = self.room();
             let crowded_out = self.keeping.ledger.lock().trim(room);
             for copy in crowded_out {
@@ -113,10 +114,9 @@ impl Spares {
 
     /// Some of the claims that have run out, but none on a copy that may be its block's last.
     fn ended_claims(&self) -> Vec<Weakest> {
-        let room = self.room();
+        let (room, is_catching_up, today) = (self.room(), self.is_behind(), self.date());
         let mut bookmark = self.bookmark.lock();
-        let date = bookmark.steady_date;
-        let is_catching_up = bookmark.given_to < Due::at(date.saturating_sub(LAG_USUAL));
+        let date = bookmark.steady_date.min(today);
         if room.is_overfull {
             // Once there is room, the timetable takes this long to give each block two copies.
             bookmark.undated_until = date + ROUNDS_NEEDED * ROUND;

@@ -31,19 +31,24 @@ pub struct Losses {
     lost: BTreeMap<ServerId, Loss>,
     /// A server counts once while its copies last, however often it comes and goes.
     counted: Expiring<ServerId, ()>,
+    /// Those of them that have come back with their copies, and so count once more if they lose them.
+    returned: BTreeMap<ServerId, f64>,
+    /// The counted ones that have yet to come back, with their shares.
+    awaited: BTreeMap<ServerId, f64>,
 }
 
 struct Loss {
     /// Its part of the ring.
     share: f64,
     /// Otherwise it has its copies again if it comes back.
-    was_emptied: bool,
+    is_final: bool,
 }
 
 impl Losses {
     pub fn new(roster: Arc<Roster>) -> Self {
         let counted = Expiring::new(COUNTED_MAX, ROUNDS_KEPT * ROUND);
-        Self { roster, lost: BTreeMap::new(), counted }
+        let (lost, returned, awaited) = Default::default();
+        Self { roster, lost, counted, returned, awaited }
     }
 
     /// Counts the holders that were gone at the start, or each restart would forget a small loss,
@@ -55,7 +60,7 @@ impl Losses {
         let points = |holder: &Member| f64::from(roster.ring().tenth().points_of(holder));
         let all_points: f64 = holders.clone().map(points).sum();
         for holder in holders.filter(|it| roster.member(&it.id()).is_none()) {
-            let loss = Loss { share: points(holder) / all_points, was_emptied: false };
+            let loss = Loss { share: points(holder) / all_points, is_final: false };
             self.lost.entry(holder.id()).or_insert(loss);
         }
     }
@@ -65,7 +70,7 @@ impl Losses {
         let before = mem::replace(&mut self.roster, roster.clone());
         let is_present =
             |id: &ServerId| roster.member(id).is_some_and(|it| it.house != House::Guard);
-        self.lost.retain(|id, loss| loss.was_emptied || !is_present(id));
+        self.lost.retain(|id, loss| loss.is_final || !is_present(id));
 
         let holders = || HOLDER_HOUSES.iter().flat_map(|house| before.house(*house));
         let points = |holder: &Member| u32::from(before.ring().tenth().points_of(holder));
@@ -75,16 +80,36 @@ impl Losses {
             let was_emptied = emptied.contains(&id);
             if (was_emptied || !is_present(&id)) && self.counted.get(&id).is_none() {
                 let share = f64::from(points(holder)) / f64::from(all_points);
-                self.lost.entry(id).or_insert(Loss { share, was_emptied });
+                self.lost.entry(id).or_insert(Loss { share, is_final: was_emptied });
             }
         }
+
+        self.count_second_losses(emptied);
 
         let share: f64 = self.lost.values().map(|it| it.share).sum();
         if share < NOTICED_FROM {
             return 0;
         }
-        mem::take(&mut self.lost).into_keys().for_each(|id| self.counted.insert(id, ()));
+        for (id, loss) in mem::take(&mut self.lost) {
+            self.counted.insert(id, ());
+            if !loss.is_final {
+                self.awaited.insert(id, loss.share);
+            }
+        }
         (share / MENDED_BY_A_ROUND).ceil() as u32
+    }
+
+    /// A passing outage must not hide a real loss of the same server.
+    fn count_second_losses(&mut self, emptied: &BTreeSet<ServerId>) {
+        let Self { roster, lost, counted, returned, awaited, .. } = self;
+        returned.retain(|id, _| counted.get(id).is_some());
+        let is_gone = |id: &ServerId| {
+            emptied.contains(id) || roster.admitted(id).is_none() || roster.is_away(id)
+        };
+        let gone = returned.extract_if(.., |id, _| is_gone(id));
+        lost.extend(gone.map(|(id, share)| (id, Loss { share, is_final: true })));
+        awaited.retain(|id, _| !is_gone(id));
+        returned.extend(awaited.extract_if(.., |id, _| roster.member(id).is_some()));
     }
 }
 

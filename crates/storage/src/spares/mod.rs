@@ -6,12 +6,14 @@
 //! only after it has passed the block on to new keepers ([`showing`]).
 
 mod bookmark;
+mod calendar;
 pub mod calls;
 mod duty;
 mod givers;
 mod giving;
 mod handing_on;
 mod keeping;
+mod lead;
 mod ledger;
 mod losses;
 mod reminding;
@@ -21,6 +23,7 @@ mod shares;
 mod showing;
 mod thirds;
 mod timetable;
+mod watching;
 
 use std::{
     collections::BTreeSet,
@@ -49,7 +52,8 @@ use tokio::{sync::mpsc::Sender, time::Instant};
 pub(crate) use self::showing::{SEEK_CALL_MAX, ask_public_holders};
 use self::{
     bookmark::Bookmark,
-    calls::{Emptied, Give, HowFarAhead, Offer, Remind, Seek, Shelter},
+    calendar::Calendar,
+    calls::{AskBearings, Bearings, Emptied, Give, Offer, Remind, Seek, Shelter},
     giving::Giving,
     handing_on::Ousted,
     keeping::Keeping,
@@ -57,12 +61,16 @@ use self::{
     restoring::Restoring,
     shares::Shares,
     showing::Showing,
+    watching::Watching,
 };
 pub use self::{
     duty::SpareDuty,
     timetable::{Due, ROUND},
 };
 use crate::{holder::Holder, repair::Repair};
+
+/// As many as hold the columns whose loss ends a stripe.
+const HOLDERS_TOO_FEW: usize = COPIES * (PARITY_COLUMNS + 1);
 
 /// A holder's part in spare copies.
 pub struct Spares {
@@ -76,6 +84,7 @@ pub struct Spares {
     /// Whether it had saved blocks then.
     had_blocks: bool,
     bookmark: Mutex<Bookmark>,
+    calendar: Calendar,
     /// The holders that have lately said that they were emptied. The roster bounds it.
     emptied: Mutex<BTreeSet<ServerId>>,
     giving: Giving,
@@ -86,6 +95,7 @@ pub struct Spares {
     restoring: Restoring,
     shares: Shares,
     showing: Showing,
+    watching: Watching,
     metrics: Metrics,
 }
 
@@ -100,7 +110,7 @@ struct Metrics {
 /// Whether a fleet has anywhere to hide a copy. In a smaller one, a raid on one stripe's public
 /// holders takes nearly every server. It decides only whether to give: copies that exist are used.
 fn can_hide(roster: &Roster) -> bool {
-    holder_count(roster) > COPIES * (PARITY_COLUMNS + 1)
+    holder_count(roster) > HOLDERS_TOO_FEW
 }
 
 fn holder_count(roster: &Roster) -> usize {
@@ -148,7 +158,8 @@ impl Spares {
             repair,
             started: Instant::now(),
             has_run_before: bookmark.is_some(),
-            bookmark: Mutex::new(bookmark.unwrap_or(Bookmark::new(node.host.unix_time()))),
+            bookmark: Mutex::new(bookmark.unwrap_or_default()),
+            calendar: Calendar::new(node.host.rng()),
             emptied: Mutex::default(),
             giving,
             keeping: Keeping::new(),
@@ -157,6 +168,7 @@ impl Spares {
             restoring: Restoring::default(),
             shares: Shares::default(),
             showing: Showing::new(),
+            watching: Watching::default(),
             metrics: Metrics::new(registry),
         });
         spares.holder.spares.get_or_init(|| Arc::downgrade(&spares));
@@ -165,7 +177,9 @@ impl Spares {
         let own = spares.clone();
         router.route_unless_busy::<Give, _>(move |peer, call| ready(own.keep(&peer, call)));
         let own = spares.clone();
-        router.route::<HowFarAhead>(move |_, _| ready(own.bookmark.lock().ahead_until));
+        router.route::<AskBearings>(move |_, _| {
+            ready(Bearings::new(own.node.host.unix_time(), own.bookmark.lock().lead))
+        });
         let own = spares.clone();
         router.route::<Emptied>(move |peer, Emptied| {
             own.note_emptied(peer);
@@ -188,6 +202,7 @@ impl Spares {
                 biased;
                 spares.run_keeper(),
                 spares.run_rounds(),
+                spares.watch_keepers(),
                 spares.give_new_blocks(new_blocks),
                 spares.give_reminders(),
                 spares.find_orphans(first_roster),
@@ -229,10 +244,6 @@ impl Spares {
     pub fn was_emptied(&self) -> bool {
         // A resize drops the bookmark, but no block.
         !self.has_run_before && !self.had_blocks && self.keeping.had_copies.get() != Some(&true)
-    }
-
-    fn date(&self) -> Duration {
-        self.node.host.unix_time()
     }
 
     fn grace(&self) -> Duration {

@@ -37,6 +37,11 @@ impl Due {
         }
     }
 
+    /// When the timetable is here, to the second.
+    pub fn date(self) -> Duration {
+        self.round * ROUND + Duration::from_secs(self.position / POSITIONS_PER_SECOND)
+    }
+
     pub fn rounds_later(self, rounds: u32) -> Self {
         Self { round: self.round.saturating_add(rounds), ..self }
     }

@@ -59,7 +59,8 @@ fn b5000_a_restore_that_the_disk_refuses_is_owed_until_it_works() {
         let block = addresses(stripe).next().unwrap();
         let lost = public_holders(&cluster, &[block]);
         erase_saved_copies(&cluster, stripe);
-        let failing = keepers(&cluster, block);
+        // Any holder may get a copy that is passed on.
+        let failing = Vec::from_iter(working(&cluster));
         failing.iter().for_each(|it| it.disk.set_read_only(true));
         lost.iter().for_each(|it| cluster.server(it).kill());
         sleep(4 * GRACE).await;

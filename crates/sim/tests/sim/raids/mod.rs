@@ -5,6 +5,7 @@ mod aimed;
 mod churn;
 mod full_size;
 mod last_copies;
+mod lifetime;
 mod raider;
 mod restarts;
 mod room;

@@ -1,0 +1,193 @@
+//! Blocks keep their spare copies through growth, outages, resizes and wrong dates.
+
+use shelf_format::BLOCK_BYTES;
+use shelf_server::{Limits, repair::block_bytes_max, spares::ROUND, steward::Order};
+
+use super::*;
+
+const GRACE: Duration = Duration::from_secs(10);
+const YEAR: i64 = 40 * ROUND.as_secs() as i64;
+
+fn quick(servers: usize) -> ClusterSpec {
+    ClusterSpec { grace: GRACE, slots: 200, ..spec(servers) }
+}
+
+fn gifts(cluster: &Cluster) -> usize {
+    cluster.metric("spare_given_blocks") as usize
+}
+
+async fn admit(cluster: &Cluster, newcomers: &[SimServer]) {
+    join_all(newcomers.iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
+}
+
+/// A resize drops the bookmark, and keeps all else.
+fn resize(server: &SimServer) {
+    server.store().set_spare_note(&[]).unwrap();
+    server.restart();
+}
+
+async fn until_nothing_is_owed(cluster: &Cluster) {
+    let began = cluster.world.elapsed();
+    sleep(MINUTE).await;
+    while duties(cluster) != [SpareDuty::Done].into() {
+        assert!(cluster.world.elapsed() < began + 30 * MINUTE, "{:?}", duties(cluster));
+        sleep(MOMENT).await;
+    }
+    until_nothing_is_given(cluster).await;
+}
+
+#[test]
+fn b5007_every_block_has_three_spare_copies_once_a_fleet_has_grown_past_27_holders() {
+    World::run(1, async |world| {
+        let mut plan = ClusterSpec { newcomers: 30, seed_stripes: 12, ..quick(30) };
+        // So moves are five times as fast as giving.
+        plan.limits.bandwidth = Some(1_000_000);
+        let cluster = Cluster::start(&world, plan);
+        sleep(MINUTE / 2).await;
+        assert!(duties(&cluster).contains(&SpareDuty::FleetTooSmall));
+        admit(&cluster, &cluster.servers[plan.servers..]).await;
+        until_nothing_is_owed(&cluster).await;
+        assert_eq!(blocks_short_of(&cluster, &cluster.seed_stripes, 3), 0);
+    });
+}
+
+#[test]
+fn b5007_a_file_that_is_published_during_a_dip_to_27_holders_gets_its_copies() {
+    World::run(2, async |world| {
+        let cluster = Cluster::start(&world, quick(42));
+        sleep(MINUTE / 2).await;
+        cluster.servers[1].kill();
+        cluster.order(Order::Revoke(cluster.servers[1].id())).await;
+        sleep(MINUTE).await;
+        assert_eq!(working(&cluster).count(), 27);
+        let file = File::publish(&cluster, 10_000).await;
+        assert_eq!(blocks_short_of(&cluster, &file.root(), 2), 0);
+    });
+}
+
+#[test]
+fn b5007_a_fleet_of_three_operators_has_spare_copies() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { operators: Some([2, 1]), ..quick(60) });
+        until_nothing_is_owed(&cluster).await;
+        assert_eq!(blocks_short_of(&cluster, &cluster.seed_stripes, 3), 0);
+    });
+}
+
+#[test]
+fn b5008_a_loss_brings_a_fresh_copy_of_every_block_after_any_outages() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, quick(60));
+        sleep(MINUTE).await;
+        let holders = Vec::from_iter(working(&cluster));
+        for pair in holders.chunks(2).take(4) {
+            pair.iter().for_each(|it| it.machine.pause());
+            sleep(MINUTE).await;
+            pair.iter().for_each(|it| it.machine.resume());
+            sleep(MINUTE).await;
+        }
+        // The last pair that is lost has been counted once already.
+        for (lost, is_revoked) in [(&holders[8..10], false), (&holders[..2], true)] {
+            lost.iter().for_each(|it| it.kill());
+            let before = gifts(&cluster);
+            for server in lost.iter().filter(|_| is_revoked) {
+                cluster.order(Order::Revoke(server.id())).await;
+            }
+            sleep(2 * MINUTE).await;
+            let (given, blocks) = (gifts(&cluster) - before, cluster.seed_stripes.len() * COLUMNS);
+            assert!(given >= blocks, "{given} of {blocks}, revoked {is_revoked}");
+        }
+    });
+}
+
+#[test]
+fn b5008_holders_that_come_back_from_a_resize_are_not_taken_for_emptied() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { grace: MINUTE, ..quick(60) });
+        sleep(MINUTE).await;
+        let (resized, others): (Vec<_>, Vec<_>) =
+            working(&cluster).enumerate().partition(|(index, _)| *index < 3);
+        let given = || others.iter().map(|it| it.1.metric("spare_given_blocks")).sum::<f64>();
+        let before = given();
+        for (_, server) in &resized {
+            // It has missed a publish, and has no label to read that would tell it better.
+            let store = server.store();
+            let missed = store.address_at(store.positions(..)[0]).unwrap().unwrap();
+            store.remove_all(&[missed]).unwrap();
+            store.spare_positions(.., usize::MAX).into_iter().for_each(|it| store.remove_spare(it));
+            resize(server);
+        }
+        sleep(6 * MINUTE).await;
+        assert_eq!(given(), before);
+    });
+}
+
+#[test]
+fn b5009_a_first_start_with_a_wrong_date_erases_nothing() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, quick(60));
+        sleep(MINUTE).await;
+        let before = all_spare_copies(&cluster);
+        let keeper = working(&cluster).max_by_key(|it| it.store().spare_len()).unwrap();
+        keeper.machine.jump_clock(YEAR);
+        resize(keeper);
+        sleep(3 * MINUTE).await;
+        assert!(before.is_subset(&all_spare_copies(&cluster)));
+    });
+}
+
+#[test]
+fn b5009_holders_with_wrong_dates_give_what_any_other_would() {
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, quick(60));
+        sleep(MINUTE).await;
+        let since_1970 = cluster.servers[0].machine.host().unix_time().as_secs() as i64;
+        let errors = [YEAR / 12, YEAR, -YEAR, -since_1970];
+        for (holder, error) in Vec::from_iter(working(&cluster)).into_iter().zip(errors) {
+            holder.machine.jump_clock(error);
+            holder.restart();
+        }
+        sleep(MINUTE).await;
+        let stripes = fill(&cluster, 10).await;
+        assert!(!stripes.is_empty() && blocks_short_of(&cluster, &stripes, 3) == 0);
+        assert_eq!(cluster.metric("spare_copies"), cluster.census().copies() as f64);
+    });
+}
+
+#[test]
+fn b5009_a_start_with_a_date_that_is_a_month_ahead_skips_no_round() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, quick(60));
+        sleep(MINUTE).await;
+        let giver = working(&cluster).max_by_key(|it| it.store().len()).unwrap();
+        for jump in [YEAR / 12, -YEAR / 12] {
+            giver.machine.jump_clock(jump);
+            giver.restart();
+            sleep(MINUTE).await;
+        }
+        cluster.servers.iter().for_each(|it| it.machine.jump_clock(YEAR / 12));
+        cluster.servers.iter().for_each(SimServer::restart);
+        sleep(2 * MINUTE).await;
+        assert_eq!(giver.metric("spare_given_blocks"), giver.store().len() as f64);
+    });
+}
+
+#[test]
+fn b5006_a_holder_on_a_small_plan_gives_all_that_it_may_keep_in_three_rounds() {
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { seed_stripes: 40, ..quick(60) });
+        sleep(MINUTE).await;
+        let giver = working(&cluster).max_by_key(|it| it.store().len()).unwrap();
+        // About 2 TB a month, on a gigabit port.
+        let limits =
+            Limits { bandwidth: Some(230_000), port: Some(125_000_000), ..Limits::default() };
+        *giver.limits.lock() = limits;
+        resize(giver);
+        sleep(MINUTE / 3).await;
+        let before = giver.metric("spare_given_blocks");
+        sleep(MINUTE / 2).await;
+        let rate = (giver.metric("spare_given_blocks") - before) * BLOCK_BYTES as f64 / 30.0;
+        let needed = block_bytes_max(&limits, 5 * MINUTE).unwrap() / (3 * ROUND).as_secs();
+        assert!(rate > 1.25 * needed as f64, "{rate} bytes a second, of {needed}");
+    });
+}
