@@ -14,5 +14,5 @@ pub use shelf_format::layout::{About, Kind};
 pub use transfer::{
     CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Client, Cost, Draft,
     FetchError, Folder, Health, Likely, Likeness, Meter, PUBLISH_BYTES_MAX, PickerDraw, Plan,
-    Progress, Publication, PublishError, Reuse, Sink, Slice, Ticket, Work,
+    Progress, Publication, PublishError, Rehearsal, Reuse, Sink, Slice, Ticket, Work,
 };

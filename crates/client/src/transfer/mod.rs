@@ -40,7 +40,8 @@ pub use self::{
     progress::Progress,
     publish::{
         CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft,
-        Likeness, Meter, PUBLISH_BYTES_MAX, PickerDraw, Plan, PublishError, Reuse, Ticket, Work,
+        Likeness, Meter, PUBLISH_BYTES_MAX, PickerDraw, Plan, PublishError, Rehearsal, Reuse,
+        Ticket, Work,
     },
 };
 use self::{

@@ -18,7 +18,7 @@ pub use coding::{COMPRESSOR, stored_bytes};
 pub use head::{About, Head, Kind};
 pub use node::{Node, Piece};
 use serde::Deserialize;
-pub use unit::{Part, UNITS_MARK, Unit};
+pub use unit::{Part, UNITS_MARK, Unit, WithoutIndex};
 pub use writer::{Root, Writer};
 
 /// The content of a piece that compresses badly or not at all.

@@ -2,6 +2,8 @@
 //!
 //! The stream is [`UNITS_MARK`], and then each unit as a header and its bytes. It is never stored.
 
+use std::mem;
+
 use serde::{Deserialize, Serialize};
 
 use super::{PIECE_BYTES, UNIT_BYTES, put_varying};
@@ -40,6 +42,33 @@ pub struct Unit {
 
 /// The stream is not one of units.
 pub(super) struct BadUnit;
+
+/// Takes a tree's stream in parts of any length, and leaves out its search index. What remains
+/// comes of the source alone, whichever program has read it.
+#[derive(Default)]
+pub struct WithoutIndex {
+    /// Less than a unit.
+    rest: Vec<u8>,
+}
+
+impl WithoutIndex {
+    /// `stream` goes on from the mark. Each whole unit that is not of the index is passed to `keep`.
+    pub fn push(&mut self, stream: &[u8], mut keep: impl FnMut(&[u8])) {
+        self.rest.extend_from_slice(stream);
+        let mut rest = &self.rest[..];
+        loop {
+            let before = rest;
+            match Unit::take(&mut rest) {
+                Ok(Some((Unit { part: Part::Search | Part::SearchRoot, .. }, _))) => {}
+                Ok(Some(_)) => keep(&before[..before.len() - rest.len()]),
+                Ok(None) => break,
+                // The writer refuses such a stream. Until then all of it counts.
+                Err(BadUnit) => keep(mem::take(&mut rest)),
+            }
+        }
+        self.rest = rest.to_vec();
+    }
+}
 
 impl Unit {
     pub fn encode(&self) -> Vec<u8> {

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, io};
 
-use shelf_client::{Likeness, Reuse, Ticket};
+use shelf_client::{Likeness, Rehearsal, Reuse, Ticket};
 
 use super::{Source, SourceError, Survey, file::Snapshot};
 use crate::{checkpoint, home::Home};
@@ -102,15 +102,24 @@ impl Source {
     }
 
     fn reuse_of(&self, saved: &[u8]) -> Result<Reuse, SourceError> {
-        let mut likeness = Likeness::to_checkpoint(saved, &self.name);
+        let mut likeness = Likeness::to_checkpoint(saved, &self.name, self.kind());
         let read = self.read(&mut |part| {
             likeness.push(part);
             if likeness.needs_more() { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
         });
         match read {
-            Ok(()) | Err(SourceError::Cancelled(_)) => Ok(likeness.reuse(self.size().unwrap_or(0))),
-            Err(error) => Err(error),
+            Ok(()) | Err(SourceError::Cancelled(_)) => {}
+            Err(error) => return Err(error),
         }
+        if !likeness.needs_rehearsal() {
+            return Ok(likeness.reuse());
+        }
+        let mut rehearsal = Rehearsal::of_checkpoint(saved, &self.name, self.base());
+        self.read(&mut |part| {
+            rehearsal.push(part);
+            Ok(())
+        })?;
+        Ok(rehearsal.finish())
     }
 
     /// A folder outlasts its files, so its largest file is part of its ticket.

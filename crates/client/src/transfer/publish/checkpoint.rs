@@ -4,7 +4,11 @@
 //! the compressor and the start of the content, and each stack is encrypted under its own
 //! ciphertext. So only someone who has the content can read any of them.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use shelf_crypto::{Gcm, NONCE_BYTES};
@@ -58,8 +62,6 @@ impl Checkpoint for InMemory {
 
 pub(super) struct Log {
     host: Host,
-    /// Unlike the salt, it is in no file, so no reader of the file can work it out.
-    secret: [u8; 32],
     file: Arc<dyn Checkpoint>,
     pub(super) records: Records,
 }
@@ -102,19 +104,9 @@ impl Log {
         let (fresh, loaded) = (host.random::<RECORD_BYTES>(), file.clone());
         let saved =
             host.blocking(move || load(&*loaded, fresh)).await.map_err(PublishError::Checkpoint)?;
-        let header = &saved[..RECORD_BYTES];
-        let log = Self {
-            host: host.clone(),
-            secret: blake3::derive_key("lanternshelf 2 filler secret", header),
-            file,
-            records: Records::in_file(&saved),
-        };
-        let compressor = if log.has_v1_layout() { v1::COMPRESSOR } else { COMPRESSOR };
-        Ok((log, salt(compressor, first_chunk, header)))
-    }
-
-    pub(super) fn has_v1_layout(&self) -> bool {
-        self.records.header[0] <= VERSION_WITH_V1
+        let records = Records::in_file(&saved);
+        let salt = records.salt(first_chunk);
+        Ok((Self { host: host.clone(), file, records }, salt))
     }
 
     pub(super) fn has_short_root(&self) -> bool {
@@ -123,7 +115,7 @@ impl Log {
 
     /// Draws the servers that check this publish's couriers. Every run has the same (R9).
     pub(super) fn draw_secret(&self) -> [u8; 32] {
-        blake3::derive_key("lanternshelf 8 draw secret", &self.secret)
+        blake3::derive_key("lanternshelf 8 draw secret", &self.records.secret())
     }
 
     pub(super) fn purpose(&self) -> Tag {
@@ -131,24 +123,7 @@ impl Log {
     }
 
     pub(super) async fn mark(&self, load: bytes::Bytes) -> Mark {
-        let digest =
-            self.host.blocking(move || blake3::derive_key("lanternshelf 1 load", &load)).await;
-        let key = blake3::derive_key("lanternshelf 1 load key", &digest);
-        Mark {
-            tag: tag("lanternshelf 1 load tag", &digest),
-            key: Gcm::new(&key),
-            filler: blake3::keyed_hash(&self.secret, &digest).into(),
-        }
-    }
-
-    /// The stack that an earlier run made for this load, and its new stripe.
-    pub(super) fn find(&self, mark: &Mark) -> Option<(Stack, StripeName)> {
-        let mut record = self.records.by_tag.get(&mark.tag)?.clone();
-        let (nonce, sealed) = record.split_first_chunk_mut()?;
-        let plain = mark.key.open(*nonce, &[], sealed)?;
-        let (stack, new) = plain.split_first_chunk()?;
-        let stack = Stack::from_bytes(stack)?;
-        Some((stack, *stack.stripes().get(usize::from(*new.first()?))?))
+        self.records.mark(self.host.blocking(move || digest_of(&load)).await)
     }
 
     /// Call it before the new stripe, or the way to assemble it, leaves.
@@ -206,14 +181,53 @@ impl Records {
         Self { header: *header, by_tag: records.map(|(tag, rest)| (*tag, rest.to_vec())).collect() }
     }
 
+    pub(super) fn has_v1_layout(&self) -> bool {
+        self.header[0] <= VERSION_WITH_V1
+    }
+
+    pub(super) fn salt(&self, first_chunk: &[u8]) -> [u8; 32] {
+        let compressor = if self.has_v1_layout() { v1::COMPRESSOR } else { COMPRESSOR };
+        salt(compressor, first_chunk, &self.header)
+    }
+
+    /// Unlike the salt, it is in no file, so no reader of the file can work it out.
+    fn secret(&self) -> [u8; 32] {
+        blake3::derive_key("lanternshelf 2 filler secret", &self.header)
+    }
+
+    /// The mark of the load that has this [digest](digest_of).
+    pub(super) fn mark(&self, digest: [u8; 32]) -> Mark {
+        Mark {
+            tag: tag("lanternshelf 1 load tag", &digest),
+            key: Gcm::new(&blake3::derive_key("lanternshelf 1 load key", &digest)),
+            filler: blake3::keyed_hash(&self.secret(), &digest).into(),
+        }
+    }
+
+    /// The stack that an earlier run made for this load, and its new stripe.
+    pub(super) fn find(&self, mark: &Mark) -> Option<(Stack, StripeName)> {
+        let mut record = self.by_tag.get(&mark.tag)?.clone();
+        let (nonce, sealed) = record.split_first_chunk_mut()?;
+        let plain = mark.key.open(*nonce, &[], sealed)?;
+        let (stack, new) = plain.split_first_chunk()?;
+        let stack = Stack::from_bytes(stack)?;
+        Some((stack, *stack.stripes().get(usize::from(*new.first()?))?))
+    }
+
     pub(super) fn was_saved(&self) -> bool {
         self.by_tag.contains_key(&saved_tag(&self.header))
     }
 
     /// Each load that may have left, and whether it is paid for. Before version 4 none was noted.
     pub(super) fn sent(&self) -> Vec<(Sent, bool)> {
+        self.sent_but(&BTreeSet::new())
+    }
+
+    /// The same without the loads that have these tags.
+    pub(super) fn sent_but(&self, tags: &BTreeSet<[u8; TAG_BYTES]>) -> Vec<(Sent, bool)> {
         let sent = |stack| Sent::from_bytes(self.by_tag.get(&sent_tag(stack))?);
-        self.by_tag.keys().filter_map(|stack| Some((sent(stack)?, self.is_paid(stack)))).collect()
+        let others = self.by_tag.keys().filter(|it| !tags.contains(*it));
+        others.filter_map(|stack| Some((sent(stack)?, self.is_paid(stack)))).collect()
     }
 
     /// How many new stripes may have left, of those that this run can use.
@@ -268,6 +282,10 @@ impl Earlier {
     }
 }
 
+pub(super) fn digest_of(load: &[u8]) -> [u8; 32] {
+    blake3::derive_key("lanternshelf 1 load", load)
+}
+
 fn purpose(header: &[u8]) -> Tag {
     Tag::of(&StripeName(blake3::derive_key("lanternshelf 5 purpose", header)))
 }
@@ -316,6 +334,8 @@ fn load(file: &dyn Checkpoint, mut fresh: [u8; RECORD_BYTES]) -> io::Result<Vec<
 
 #[cfg(test)]
 mod tests {
+    use shelf_format::layout::Kind;
+
     use super::{super::Likeness, *};
 
     #[test]
@@ -337,11 +357,12 @@ mod tests {
         let [content, name] = ["abc", "memo"].map(|it| *blake3::hash(it.as_bytes()).as_bytes());
         let tag = blake3::derive_key("lanternshelf 6 sent tag", &[1; 16]);
         let root = [&tag[..16], &[0, 0, 0, 0, 0, 0, 0, 3], &content, &name, &[2]].concat();
+        let root = [&root[..], &[0; 141][root.len()..]].concat();
         let file = [record(&[4]), record(&root), record(&[1; 16])].concat();
         let reuse = |content: &str, name| {
-            let mut likeness = Likeness::to_checkpoint(&file, name);
+            let mut likeness = Likeness::to_checkpoint(&file, name, Kind::File);
             likeness.push(content.as_bytes());
-            likeness.reuse(3)
+            likeness.reuse()
         };
         assert_eq!(reuse("abc", "memo"), Reuse::ALL);
         assert_eq!([reuse("abd", "memo"), reuse("abc", "other")], [Reuse::Nothing; 2]);

@@ -42,6 +42,14 @@ impl Layout {
         }
     }
 
+    pub(super) fn loads_of_files_alone(&self) -> usize {
+        match self {
+            Self::Current(writer) => writer.loads_of_files_alone(),
+            // Its list comes first.
+            Self::V1(..) => 0,
+        }
+    }
+
     pub(super) fn placed(&mut self, stacks: &[Stack]) {
         match self {
             Self::Current(writer) => writer.placed(stacks),

@@ -15,6 +15,7 @@ mod permits;
 mod plan;
 mod randomizers;
 mod receipts;
+mod rehearsal;
 mod reservation;
 mod resume;
 mod room;
@@ -53,6 +54,7 @@ pub use self::{
     checkpoint::{CHECKPOINT_HEADER_BYTES, Checkpoint},
     meter::Meter,
     plan::{Cost, Plan},
+    rehearsal::Rehearsal,
     sent::{Likeness, Reuse},
     tickets::{Checkpoints, CheckpointsInMemory, Ticket},
     work::Work,

@@ -87,8 +87,8 @@ impl<'a> Source<'a> {
         let stacks_expected = draft.stripes_min() as usize;
         let first = input.read_chunk().await?;
         let (log, salt) = Log::open(host, draft.checkpoint, &first).await?;
-        let likeness = Likeness::to(&log.records, &draft.name);
-        let writer = if log.has_v1_layout() {
+        let likeness = Likeness::to(&log.records, &draft.name, draft.kind);
+        let writer = if log.records.has_v1_layout() {
             let writer = v1::Writer::new(salt, draft.name, draft.kind);
             Layout::v1(if log.has_short_root() { writer.with_short_root() } else { writer })
         } else {

@@ -208,7 +208,7 @@ impl Staging<'_> {
         let mark = self.log.mark(load.bytes.clone()).await;
         drop(marking);
         let mut redraws = REDRAWS_MAX;
-        if let Some((stack, new)) = self.log.find(&mark) {
+        if let Some((stack, new)) = self.log.records.find(&mark) {
             match resume::judge(&self.picker, self.losses, stack, new).await? {
                 Resume::Keep => {
                     self.count_payment(&mark.tag, new).await?;

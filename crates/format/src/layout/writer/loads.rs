@@ -88,6 +88,10 @@ impl Loads {
         self.stacks.extend(stacks);
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.count
+    }
+
     pub(super) fn are_all_placed(&self) -> bool {
         self.stacks.len() == self.count
     }

@@ -182,6 +182,17 @@ impl Writer {
         loads
     }
 
+    /// How many loads come before the first that has any of a tree's index or list. Call it once
+    /// the first level has ended, and before the first climb.
+    pub fn loads_of_files_alone(&self) -> usize {
+        let mut later = self.parts[Part::Search as usize..].iter().flat_map(|it| &it.lines);
+        let first = later.find_map(|line| match line.home {
+            Home::New(position) => Some(position),
+            Home::Old(_) => None,
+        });
+        first.map_or(self.loads.count(), |position| self.loads.cut_at(position))
+    }
+
     /// Takes the stacks that hold the next loads, in order.
     pub fn placed(&mut self, stacks: &[Stack]) {
         self.loads.placed(stacks);

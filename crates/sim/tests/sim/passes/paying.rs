@@ -2,6 +2,7 @@
 
 mod changes;
 mod long_notices;
+mod other_index;
 mod setbacks;
 
 use bytes::Bytes;
@@ -65,6 +66,11 @@ impl Reporter {
 
     /// Uploads all of `content`, and is cancelled while no seal works.
     async fn upload_only(&self, cluster: &Cluster, content: &[u8]) {
+        self.upload_draft_only(cluster, draft(content), content).await;
+    }
+
+    async fn upload_draft_only(&self, cluster: &Cluster, draft: Draft, content: &[u8]) {
+        let (plan, progress) = (draft.plan(), Progress::default());
         let sealing = Arc::new(tokio::sync::Notify::new());
         let noted = sealing.clone();
         let no_seals: Lie = Arc::new(move |honest, errand| match errand {
@@ -77,11 +83,13 @@ impl Reporter {
         set_lie(cluster, Some(no_seals));
         tokio::select! {
             biased;
-            outcome = self.publish(content) => panic!("{:?}", outcome.err()),
+            outcome = self.home.client.publish_from(draft, || Some(content), &progress) => {
+                panic!("{:?}", outcome.err())
+            }
             () = sealing.notified().then(|()| sleep(5 * SECOND)) => {}
         }
         set_lie(cluster, None);
-        assert_eq!(self.due(&draft(content).plan()).await, 0);
+        assert_eq!(self.due(&plan).await, 0);
     }
 }
 

@@ -8,18 +8,13 @@ use super::*;
 fn revised(reporter: &Reporter, first: &[u8], name: &str, content: &[u8]) -> Draft {
     let ticket = draft(first).ticket;
     let saved = reporter.checkpoints.load(&ticket.unwrap()).unwrap();
-    let mut likeness = Likeness::to_checkpoint(&saved, name);
+    let mut likeness = Likeness::to_checkpoint(&saved, name, Kind::File);
     content.chunks(77_777).for_each(|part| likeness.push(part));
-    Draft {
-        name: name.into(),
-        ticket,
-        reuse: likeness.reuse(content.len() as u64),
-        ..draft(content)
-    }
+    Draft { name: name.into(), ticket, reuse: likeness.reuse(), ..draft(content) }
 }
 
 /// Returns the key, what was quoted, and what was paid.
-async fn pay(reporter: &Reporter, draft: Draft, content: &[u8]) -> (FileKey, u32, u32) {
+pub(super) async fn pay(reporter: &Reporter, draft: Draft, content: &[u8]) -> (FileKey, u32, u32) {
     let (due, before) = (reporter.due(&draft.plan()).await, reporter.home.unspent());
     let (draft, progress) = (Draft { due_max: Some(due), ..draft }, Progress::default());
     let key = reporter.home.client.publish_from(draft, || Some(content), &progress).await.unwrap();
