@@ -93,17 +93,24 @@ impl Volume<'_> {
     }
 
     pub fn read_address(&self, slot: u32) -> Result<BlockAddress, StoreError> {
-        let offset = self.layout.slot_offset(slot);
-        let mut page = [0; PAGE_BYTES];
-        self.disk.read_at(offset, &mut page)?;
-        Ok(self.label(offset, &mut page)?.address)
+        let mut page = self.read_label_page(slot)?;
+        Ok(self.label(self.layout.slot_offset(slot), &mut page)?.address)
     }
 
-    /// Like [`Self::read_address`]. A dating of a later version counts as damage.
-    pub fn read_dating(&self, slot: u32) -> Result<(BlockAddress, Dating), StoreError> {
-        let offset = self.layout.slot_offset(slot);
+    /// The page that has the slot's label, still sealed.
+    pub fn read_label_page(&self, slot: u32) -> io::Result<[u8; PAGE_BYTES]> {
         let mut page = [0; PAGE_BYTES];
-        self.disk.read_at(offset, &mut page)?;
+        self.disk.read_at(self.layout.slot_offset(slot), &mut page)?;
+        Ok(page)
+    }
+
+    /// What that page says, if it opens with this key. A dating of a later version counts as damage.
+    pub fn open_label_page(
+        &self,
+        slot: u32,
+        mut page: [u8; PAGE_BYTES],
+    ) -> Result<(BlockAddress, Dating), StoreError> {
+        let offset = self.layout.slot_offset(slot);
         let (label, dating): (Label, Dating) = self.unseal(offset, &mut page)?;
         Ok((label.address, dating))
     }

@@ -7,14 +7,19 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use shelf_format::{
     COLUMNS, CheckedBlock, Pass, STRIPE_DATA_BYTES, Stripe, looks_random, signing::SigningKey,
 };
-use shelf_sim::world::{SimDisk, Snapshot};
+use shelf_sim::{
+    Cluster, ClusterSpec, World,
+    world::{SimDisk, Snapshot},
+};
 use shelf_store::{Disk, Records, SLOT_BYTES, Store, StoreError, StoreKey, disk_bytes_for, scan};
+use tokio::time::sleep;
 
 const PAGE: u64 = 4096;
 
@@ -358,4 +363,73 @@ fn a_block_that_was_unreadable_for_a_while_ends_up_in_one_slot() {
             assert!(blocks.iter().all(|block| holds(&store, block)));
         }
     }
+}
+
+/// The slots that the table calls free, and whose label the store's key opens all the same.
+fn strays_under(disk: &SimDisk, key: &StoreKey) -> usize {
+    let copy = SimDisk::new(disk.snapshot(), StdRng::seed_from_u64(0));
+    let listed = || scan(&*copy, key, |_, _| {}).unwrap().intact;
+    let before = listed();
+    // A store whose table is ruined lists every slot that opens. One page has all of a small table.
+    overwrite(&copy, PAGE, &[0; PAGE as usize]);
+    listed() - before
+}
+
+fn strays(disk: &SimDisk) -> usize {
+    strays_under(disk, &key())
+}
+
+#[test]
+fn b5036_a_start_erases_the_labels_that_a_power_cut_left_in_free_slots() {
+    let (blocks, mut cuts_with_strays) = (blocks(12), 0);
+    for (seed, syncs) in (0..8).flat_map(|seed| (0..3).map(move |syncs| (seed, syncs))) {
+        let (disk, store) = new_store(40, seed);
+        store.put(&blocks[..8]).unwrap();
+        disk.lose_power_in_sync(syncs, || {});
+        let _ = store.put(&blocks[8..]).and_then(|()| store.remove(&blocks[0].address));
+        disk.power_on();
+        cuts_with_strays += usize::from(strays(&disk) > 0);
+
+        let store = reopen(&disk);
+        let held = store.positions(..);
+        assert!((0..40).all(|slot| store.recover_spare(slot).is_none()));
+        store.erase_strays().unwrap();
+        assert_eq!((strays(&disk), store.has_strays()), (0, false), "seed {seed}, {syncs} syncs");
+        assert!(held.iter().all(|it| reopen(&disk).get_at(*it).unwrap().is_some()));
+    }
+    assert!(cuts_with_strays >= 8, "only {cuts_with_strays} cuts left any");
+}
+
+#[test]
+fn b5036_a_write_that_failed_leaves_no_label_and_a_slot_that_is_used_again_keeps_its_block() {
+    let ((disk, store), blocks) = (new_store(8, 1), blocks(12));
+    disk.set_failing_reads(true);
+    assert!(store.put(&blocks[..8]).is_err());
+    assert!(store.erase_strays().is_err() && store.has_strays());
+    disk.set_failing_reads(false);
+    store.put(&blocks[8..10]).unwrap();
+    store.put_spare(&blocks[10], Some(1)).unwrap();
+    assert!(strays(&disk) >= 5);
+    store.erase_strays().unwrap();
+    assert_eq!(strays(&disk), 0);
+    assert!(blocks[8..10].iter().all(|block| holds(&store, block)));
+    assert_eq!(store.get_spare(blocks[10].address.position()).as_ref(), Some(&blocks[10]));
+}
+
+#[test]
+fn b5036_a_holder_erases_strays_by_itself() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let holder = &cluster.servers[1];
+        let store = holder.store();
+        holder.kill();
+        holder.disk.lose_power_in_sync(1, || {});
+        assert!(store.put(&blocks(24)).is_err());
+        holder.disk.power_on();
+        let count = || strays_under(&holder.disk, &holder.store_key());
+        assert!(count() > 0);
+        holder.restart();
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count(), 0);
+    });
 }

@@ -1,4 +1,5 @@
 //! Tries again what a disk's fault has turned off, so that a passing one needs no restart.
+//! It also erases what a fault or a crash has left on the disk.
 
 use std::{sync::Weak, time::Duration};
 
@@ -25,6 +26,7 @@ pub async fn run(holder: Weak<Holder>) {
             relist_pause = if has_gained { Duration::ZERO } else { 10 * began.elapsed() };
             (relist_pause, relisted_at) = (relist_pause.min(RELIST_PAUSE_MAX), Instant::now());
         }
+        holder.erase_strays().await;
         // A full holder is sent nothing that would show it.
         if holder.is_admitted_as_holder() && holder.health.lock().has_failed_write() {
             let store = holder.store.clone();
@@ -36,6 +38,15 @@ pub async fn run(holder: Weak<Holder>) {
 }
 
 impl Holder {
+    async fn erase_strays(&self) {
+        while self.store.has_strays() {
+            let store = self.store.clone();
+            if self.node.host.blocking(move || store.erase_strays()).await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// Says whether any block is served again.
     async fn relist(&self) -> bool {
         let store = self.store.clone();

@@ -3,6 +3,7 @@
 mod hints;
 mod removal;
 mod spare;
+mod strays;
 
 use std::{
     collections::BTreeSet,
@@ -53,6 +54,8 @@ pub struct Store {
     /// The entry and number of each slot that the disk would not read. It is in the table, and
     /// is not listed. It changes only under `writer`.
     unreadable: Mutex<BTreeSet<(u64, u32)>>,
+    /// Free slots that may still have a saved block's label.
+    strays: Mutex<BTreeSet<u32>>,
     has_replaced: AtomicBool,
     written: Mutex<Vec<u64>>,
     /// By slot, or 0 while it is not known.
@@ -111,6 +114,7 @@ impl Store {
             damage: Mutex::default(),
             failed_reads: Mutex::default(),
             unreadable,
+            strays: Mutex::default(),
             has_replaced: AtomicBool::new(false),
             written: Mutex::default(),
             is_given_up: AtomicBool::new(false),
@@ -527,6 +531,7 @@ impl Store {
             } else {
                 index.set_entry(slot, FREE);
                 writer.free.push(slot);
+                self.strays.lock().insert(slot);
             }
         }
         outcome
@@ -571,12 +576,14 @@ impl Store {
             self.load_hints(writer, slot as usize);
             self.index.write().set_entry(slot, FREE);
         }
+        self.strays.lock().extend(slots);
         writer.free.extend(slots.iter().filter(|slot| !self.layout.is_for_hints(**slot)));
     }
 
     fn erase_slots(&self, writer: &mut Writer, slots: &[u32]) -> io::Result<()> {
         for &slot in slots {
             self.volume().erase(slot, &mut writer.rng)?;
+            self.strays.lock().remove(&slot);
             if self.layout.is_for_hints(slot) {
                 // That has erased their first page.
                 self.save_hints(writer, slot as usize);

@@ -91,14 +91,18 @@ impl Store {
         }
     }
 
-    /// Lists the spare copy that an earlier run left in `slot`, if any.
+    /// Lists the spare copy that an earlier run left in `slot`, if any. It notes a stray too.
     pub fn recover_spare(&self, slot: u32) -> Option<SpareCopy> {
         let is_vacant = || {
             let index = self.index.read();
             index.entry(slot) == FREE && !index.is_spare(slot) && !self.layout.is_for_hints(slot)
         };
         let volume = Volume { disk: &Device(&self.disk), ..self.spare_volume() };
-        let (address, dating) = is_vacant().then(|| volume.read_dating(slot))?.ok()?;
+        let page = is_vacant().then(|| volume.read_label_page(slot))?.ok()?;
+        if self.volume().open_label_page(slot, page).is_ok() {
+            self.strays.lock().insert(slot);
+        }
+        let (address, dating) = volume.open_label_page(slot, page).ok()?;
         let position = address.position();
         let round = match dating {
             Dating::Undated => None,
