@@ -15,6 +15,7 @@ pub mod spread;
 pub mod stagger;
 pub mod strangers;
 pub mod throttle;
+pub mod tidy_records;
 pub mod version;
 
 pub use node::{LaneRates, Limits, Node};

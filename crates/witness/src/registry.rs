@@ -91,6 +91,7 @@ impl SpendRegistry {
         node.host.spawn(Pool::Work, this.clone().save_what_it_hears());
         let own = this.clone();
         shelf_node::late_records::watch(&this, &this.records, move |it| own.clone().recall(it));
+        shelf_node::tidy_records::start(&node.host, &this.records);
         this
     }
 

@@ -213,10 +213,12 @@ impl Wallet {
         }
     }
 
-    /// Tries again to erase spent tokens from the disk, if that has failed. Call it before stopping.
+    /// Writes the file anew, so that its times do not show the last publish (R14). Call it before
+    /// stopping. It fails only if spent tokens are still on the disk.
     pub async fn finish_erasing(&self) -> std::io::Result<()> {
         let owes_erasure = self.news.lock().owes_erasure;
-        if owes_erasure { self.rewrite(|_| {}).await } else { Ok(()) }
+        let outcome = self.rewrite(|_| {}).await;
+        if owes_erasure { outcome } else { Ok(()) }
     }
 }
 

@@ -147,6 +147,7 @@ pub fn start(notices: Arc<Notices>, router: &mut Router, registry: &mut Registry
     spread::start(&notices, router);
     let own = notices.clone();
     shelf_node::late_records::watch(&notices, &notices.disk, move |it| own.clone().recall(it));
+    shelf_node::tidy_records::start(&node.host, &notices.disk);
     node.host.spawn(Pool::Work, notices.clone().show());
     node.host.spawn(Pool::Work, notices.keep_saving());
 }

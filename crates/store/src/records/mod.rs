@@ -1,9 +1,10 @@
 //! A set of small records in sealed pages, for the notices of feeds.
 //!
 //! A write only ever goes to a page that holds nothing needed, so a torn one loses nothing. Free
-//! pages are drawn at random and carry no sequence number, so the disk shows no order (R14).
+//! pages are drawn at random and carry no sequence number, and [`mixing`] hides the rest of the order.
 //! One page always stays free, since merging others needs one.
 
+mod mixing;
 mod resizing;
 
 use std::{
@@ -15,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rand::{RngCore, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use crate::{
     Disk, StoreError, StoreKey,
@@ -42,6 +43,8 @@ const BAD_SECTORS_ONE_IN: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordId([u8; 16]);
 
+type Record = (RecordId, Bytes);
+
 /// The records on one disk. A forgotten record may return when the disk is opened again, so the
 /// caller must be able to tell that it is outdated.
 pub struct Records {
@@ -50,8 +53,10 @@ pub struct Records {
     key: StoreKey,
     rng: StdRng,
     /// The records that are still needed, by page.
-    pages: Vec<Vec<(RecordId, Bytes)>>,
+    pages: Vec<Vec<Record>>,
     page_of: BTreeMap<RecordId, usize>,
+    /// The pages that may show more than their records: others too, or that those came together.
+    untidy: BTreeSet<usize>,
     /// The pages that the disk has not yet given. They may hold records, so they are left alone.
     unread: BTreeSet<usize>,
     /// How often those have been tried.
@@ -119,6 +124,7 @@ impl Records {
             rng: StdRng::from_seed(seed),
             pages: vec![Vec::new(); count],
             page_of: BTreeMap::new(),
+            untidy: BTreeSet::new(),
             unread: (0..count).collect(),
             tries: 0,
             has_write_failed: false,
@@ -138,11 +144,15 @@ impl Records {
                 records => records?,
             };
             self.unread.remove(&page);
-            for record in records {
-                let id = RecordId::of(&record);
-                found.extend((!self.page_of.contains_key(&id)).then(|| record.clone()));
-                self.assign(page, (id, record));
+            let records = Vec::from_iter(records.into_iter().map(|it| (RecordId::of(&it), it)));
+            let is_known = |(id, _): &&Record| self.page_of.contains_key(id);
+            let (known, new): (Vec<_>, Vec<_>) = records.iter().partition(is_known);
+            found.extend(new.into_iter().map(|(_, record)| record.clone()));
+            // Of two pages with one record, either may never have reached the device.
+            if !known.is_empty() || !mixing::is_mixed(&records) {
+                self.untidy.insert(page);
             }
+            records.into_iter().for_each(|record| self.assign(page, record));
         }
         self.tries = self.tries.saturating_add(1);
         self.show_health();
@@ -188,7 +198,7 @@ impl Records {
         assert!(new.iter().all(|(_, record)| (1..=RECORD_BYTES_MAX).contains(&record.len())));
         new.retain(|(id, _)| !self.page_of.contains_key(id));
         while !new.is_empty() {
-            let outcome = self.regain_a_free_page().and_then(|()| self.put_some(&mut new));
+            let outcome = self.put_some(&mut new);
             self.has_write_failed = outcome.is_err();
             self.show_health();
             outcome?;
@@ -234,18 +244,23 @@ impl Records {
 
     fn unassign(&mut self, id: &RecordId) {
         if let Some(page) = self.page_of.remove(id) {
+            self.untidy.insert(page);
             let gone = self.pages[page].extract_if(.., |(other, _)| other == id);
             self.bytes -= gone.map(|(_, record)| record.len()).sum::<usize>();
         }
     }
 
-    /// Writes as many of `new` as the free pages take, with one sync. Each page is topped up with
-    /// the records of the emptiest ones, which frees those. The last free page takes those first, and
-    /// is written only if that frees another.
-    fn put_some(&mut self, new: &mut Vec<(RecordId, Bytes)>) -> Result<(), StoreError> {
-        let (mut free, mut used): (Vec<_>, Vec<_>) =
-            self.known_pages().partition(|page| self.pages[*page].is_empty());
-        free.shuffle(&mut self.rng);
+    /// Writes some of `new`, with one sync.
+    fn put_some(&mut self, new: &mut Vec<Record>) -> Result<(), StoreError> {
+        self.regain_a_free_page()?;
+        if self.put_mixed(new)? { Ok(()) } else { self.put_packed(new) }
+    }
+
+    /// For a disk that is nearly full. It writes as many of `new` as the free pages take. Each page
+    /// is topped up with the records of the emptiest ones, which frees those. The last free page takes
+    /// those first, and is written only if that frees another.
+    fn put_packed(&mut self, new: &mut Vec<Record>) -> Result<(), StoreError> {
+        let (mut free, mut used) = self.free_and_used();
         used.sort_by_cached_key(|page| std::cmp::Reverse(size(&self.pages[*page])));
         let mut written = Vec::new();
         while !new.is_empty()
@@ -266,19 +281,22 @@ impl Records {
             self.merge(&mut used, &mut content);
             written.push((page, content));
         }
-        self.write_pages(written)
+        let pages = Vec::from_iter(written.iter().map(|(page, _)| *page));
+        self.write_pages(written)?;
+        // Their records came together.
+        self.untidy.extend(pages);
+        Ok(())
     }
 
-    /// Writes these free pages, and counts their records on them once they have read back.
-    fn write_pages(
-        &mut self,
-        mut written: Vec<(usize, Vec<(RecordId, Bytes)>)>,
-    ) -> Result<(), StoreError> {
+    /// Writes these free pages, and counts their records on them once they have read back. Then it
+    /// erases the pages that this has freed.
+    fn write_pages(&mut self, mut written: Vec<(usize, Vec<Record>)>) -> Result<(), StoreError> {
         if written.is_empty() {
             return Err(StoreError::Full);
         }
         for (page, content) in &mut written {
-            content.sort_by_key(|(id, _)| *id);
+            mixing::sort_as_mixed(content);
+            self.untidy.insert(*page);
             self.write_page(*page, content)?;
         }
         self.disk.sync()?;
@@ -291,14 +309,21 @@ impl Records {
                 return Err(lost_write().into());
             }
         }
+        let moved = written.iter().flat_map(|(_, content)| content);
+        let mut left =
+            BTreeSet::from_iter(moved.filter_map(|(id, _)| self.page_of.get(id).copied()));
         for (page, content) in written {
             content.into_iter().for_each(|record| self.assign(page, record));
+            self.untidy.remove(&page);
         }
+        left.retain(|page| self.pages[*page].is_empty());
+        // The records are durable, and tidying erases what this cannot.
+        let _ = left.into_iter().try_for_each(|page| self.erase(page));
         Ok(())
     }
 
     /// Adds the records of the last of `used` pages to `content` while they fit, and counts those pages.
-    fn merge(&self, used: &mut Vec<usize>, content: &mut Vec<(RecordId, Bytes)>) -> usize {
+    fn merge(&self, used: &mut Vec<usize>, content: &mut Vec<Record>) -> usize {
         let before = used.len();
         while let Some(old) = used.pop_if(|old| fits(content, &self.pages[*old])) {
             content.extend(self.pages[old].iter().cloned());
@@ -306,14 +331,14 @@ impl Records {
         before - used.len()
     }
 
-    fn assign(&mut self, page: usize, record: (RecordId, Bytes)) {
+    fn assign(&mut self, page: usize, record: Record) {
         self.unassign(&record.0);
         self.bytes += record.1.len();
         self.page_of.insert(record.0, page);
         self.pages[page].push(record);
     }
 
-    fn write_page(&mut self, page: usize, records: &[(RecordId, Bytes)]) -> std::io::Result<()> {
+    fn write_page(&mut self, page: usize, records: &[Record]) -> std::io::Result<()> {
         let mut content = vec![VERSION];
         for (_, record) in records {
             content.extend((record.len() as u16).to_le_bytes());
@@ -352,11 +377,11 @@ fn capacity_of(disk_len: u64) -> usize {
     (disk_len as usize / PAGE_BYTES).saturating_sub(2) * ROOM_BYTES * 45 / 100
 }
 
-fn size(records: &[(RecordId, Bytes)]) -> usize {
+fn size(records: &[Record]) -> usize {
     records.iter().map(|(_, record)| LENGTH_BYTES + record.len()).sum()
 }
 
-fn fits(content: &[(RecordId, Bytes)], more: &[(RecordId, Bytes)]) -> bool {
+fn fits(content: &[Record], more: &[Record]) -> bool {
     size(content) + size(more) <= ROOM_BYTES
 }
 
@@ -373,13 +398,13 @@ mod tests {
         Records::open(disk.clone(), &key, [2; 32]).unwrap()
     }
 
-    fn blank(pages: usize) -> (tempfile::TempDir, Arc<dyn Disk>) {
+    pub(super) fn blank(pages: usize) -> (tempfile::TempDir, Arc<dyn Disk>) {
         let folder = tempfile::tempdir().unwrap();
         let disk = FileDisk::create(&folder.path().join("file"), (pages * PAGE_BYTES) as u64);
         (folder, Arc::new(disk.unwrap()))
     }
 
-    fn numbered(numbers: std::ops::Range<u32>) -> Vec<Bytes> {
+    pub(super) fn numbered(numbers: std::ops::Range<u32>) -> Vec<Bytes> {
         numbers.map(|it| it.to_le_bytes().repeat(14).into()).collect()
     }
 

@@ -4,10 +4,9 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use bytes::Bytes;
 use rand::{RngCore, seq::SliceRandom};
 
-use super::{LENGTH_BYTES, ROOM_BYTES, RecordId, Records, capacity_of, size};
+use super::{LENGTH_BYTES, ROOM_BYTES, Record, Records, capacity_of, size};
 use crate::{Disk, StoreError, page::PAGE_BYTES};
 
 impl Records {
@@ -50,13 +49,14 @@ impl Records {
         self.scatter(count)?;
         for page in 0..old_count {
             if self.pages[page].is_empty() {
-                let noise = self.noise();
-                self.disk.write_at((page * PAGE_BYTES) as u64, &noise)?;
+                self.erase(page)?;
             }
         }
         self.disk.sync()?;
         self.disk.end_with((count * PAGE_BYTES) as u64, &[])?;
         self.pages.truncate(count);
+        // Packing and moving mix nothing.
+        self.untidy = self.used_pages().into_iter().collect();
         Ok(self.disk.sync()?)
     }
 
@@ -79,7 +79,7 @@ impl Records {
     }
 
     /// The records of `pages` in their order, so that each new page frees an old one at least.
-    fn packed(&self, pages: &[usize]) -> Vec<Vec<(RecordId, Bytes)>> {
+    fn packed(&self, pages: &[usize]) -> Vec<Vec<Record>> {
         let (mut packed, mut room) = (Vec::<Vec<_>>::new(), 0);
         for record in pages.iter().flat_map(|it| &self.pages[*it]) {
             let length = LENGTH_BYTES + record.1.len();
@@ -96,7 +96,7 @@ impl Records {
     }
 
     /// Writes each of `contents` to a page, as many at a time as are free.
-    fn rewrite(&mut self, mut contents: Vec<Vec<(RecordId, Bytes)>>) -> Result<(), StoreError> {
+    fn rewrite(&mut self, mut contents: Vec<Vec<Record>>) -> Result<(), StoreError> {
         while !contents.is_empty() {
             let free = Vec::from_iter(self.known_pages().filter(|it| self.pages[*it].is_empty()));
             let next = contents.drain(..free.len().min(contents.len()));
@@ -135,10 +135,14 @@ impl Records {
 mod tests {
     use std::{io, sync::Arc};
 
+    use bytes::Bytes;
     use parking_lot::Mutex;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
-    use super::{super::tests::open, *};
+    use super::{
+        super::{RecordId, tests::open},
+        *,
+    };
 
     /// A disk in memory that fails from some call on.
     #[derive(Default)]
