@@ -144,8 +144,7 @@ impl Room {
     /// The same, for a caller that knows more errors than [`notice_of`] does.
     pub fn refusal_by(&self, error: anyhow::Error, notice_of: Coder) -> Refusal {
         // By their words, since a transparent wrapper hides an error's type.
-        let outages = [FetchError::Offline, FetchError::Busy, FetchError::Unreachable]
-            .map(|it| it.to_string());
+        let outages = FetchError::OUTAGES.map(|it| it.to_string());
         let is_outage = error.chain().any(|cause| outages.contains(&cause.to_string()));
         let cause = if is_outage { Cause::Outage } else { Cause::Failed };
         let notice = self.owner.status().blame(&*error);

@@ -73,6 +73,15 @@ impl Error {
         if spent > 0 { Self::Stopped { cause, spent } } else { Self::Source(cause) }
     }
 
+    /// Whether the cause can pass with nobody acting, so that the same call may work later.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Self::Fetch(error) => error.is_outage(),
+            Self::Publish(error) => error.is_outage(),
+            _ => false,
+        }
+    }
+
     /// Whether a publish needs a new summary, as its source or its cost has changed.
     pub fn is_outdated(&self) -> bool {
         match self {

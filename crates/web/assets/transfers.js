@@ -151,7 +151,7 @@ class Row {
       case "held":
         return t("save-is-held");
       case "waiting":
-        return joined([t("save-is-waiting", { amount }), phraseOf(error)], "\n");
+        return joined([kind === "save" ? t("save-is-waiting", { amount }) : t("publish-is-waiting", { amount }), phraseOf(error)], "\n");
       case "paused":
         return t("paused-at", { amount });
       case "failed":

@@ -58,6 +58,17 @@ pub enum WalletError {
 }
 
 impl WalletError {
+    /// Whether it is only that too few servers or stewards have answered.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Self::Unchecked => true,
+            Self::TooLittle { balance, .. } => {
+                matches!(balance.supply, DrawState::Drawing | DrawState::Unreachable)
+            }
+            Self::Refused | Self::StandsOut | Self::Disk(_) => false,
+        }
+    }
+
     /// The same words, with their code.
     pub fn notice(&self) -> Notice {
         let coded = |code| Notice::new(code, self.to_string());

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use shelf_browse::BrowseError;
 use shelf_client::{Draft, Kind, Plan, Progress, PublishError, Ticket};
 use shelf_format::FileKey;
 use shelf_net::{awake, host::Pool, roster::NetworkFile};
@@ -89,11 +90,9 @@ async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
     let (reply, mut replies) = mpsc::channel(1);
     let work = async {
         let result = perform(reader, &daemon, &mut stopping, &progress, &reply).await;
-        let failure = |error: anyhow::Error| match error.downcast_ref() {
-            Some(PublishError::Offline | PublishError::Busy | PublishError::Unreachable) => {
-                Reply::Outage(service.explain(&*error))
-            }
-            _ => Reply::Failed(service.explain(&*error)),
+        let failure = |error: anyhow::Error| {
+            let reply = if is_outage(&error) { Reply::Outage } else { Reply::Failed };
+            reply(service.explain(&*error))
         };
         let _ = reply.send(result.unwrap_or_else(failure)).await;
         Ok(())
@@ -121,6 +120,12 @@ async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
         }
     };
     futures::future::try_join(work, report).await.map(drop)
+}
+
+fn is_outage(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(PublishError::is_outage)
+        || error.downcast_ref().is_some_and(FetchError::is_outage)
+        || matches!(error.downcast_ref(), Some(BrowseError::Fetch(cause)) if cause.is_outage())
 }
 
 async fn perform(

@@ -19,6 +19,7 @@ mod links;
 mod mail;
 mod mailboxes;
 mod messages;
+mod outages;
 mod page;
 mod passes;
 mod pasting;

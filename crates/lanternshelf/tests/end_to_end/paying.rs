@@ -246,3 +246,16 @@ fn a_post_behind_one_with_more_copies_says_its_new_cost_and_goes_on() {
     // The story's copy, once, and five of the page.
     assert_eq!(before - left(&behind), STRIPES + 5, "{said}");
 }
+
+#[test]
+fn b5037_a_stop_writes_the_tokens_anew_so_that_their_times_do_not_date_a_publish() {
+    let net = Net::up("--servers 12 --capacity 24MiB");
+    let home = reporter(&net);
+    home.publish(net.file(1000));
+    let changed = || fs::metadata(home.path.join("saved-tokens")).unwrap().modified().unwrap();
+    let published = changed();
+    // A disk's clock can be as coarse as this.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    home.run("client stop").ok();
+    assert!(changed() > published);
+}

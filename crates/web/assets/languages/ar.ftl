@@ -219,6 +219,7 @@ publishing = جارٍ النشر: { $amount }
 collecting-the-servers-receipts = جارٍ جمع إيصالات الخوادم…
 save-is-held = سيستمر هذا الحفظ تلقائيًا خلال دقيقة. البدء في وقت عشوائي يخفيك أفضل.
 save-is-waiting = لا يصل شيء، وقد وصل { $amount }. سيستمر هذا الحفظ تلقائيًا فور استجابة الشبكة.
+publish-is-waiting = لا يُرسَل شيء، وقد أُرسل { $amount }. سيستمر هذا النشر تلقائيًا فور استجابة الشبكة.
 paused-at = متوقف مؤقتًا عند { $amount }.
 verified-and-handed = تم التحقق منه وتسليمه إلى متصفحك. ابحث عنه في التنزيلات.
 posted-as-no-followers = أُرسل برقم { $number }. سيراه المتابعون في { $date }.

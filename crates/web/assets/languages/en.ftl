@@ -222,6 +222,7 @@ publishing = Publishing: { $amount }
 collecting-the-servers-receipts = Collecting the servers' receipts…
 save-is-held = This save goes on by itself within a minute. To start at a random time hides you better.
 save-is-waiting = Nothing is arriving, at { $amount }. This save goes on by itself as soon as the network answers.
+publish-is-waiting = Nothing is going up, at { $amount }. This publish goes on by itself as soon as the network answers.
 paused-at = Paused at { $amount }.
 verified-and-handed = Verified, and handed to your browser. Look in its downloads.
 posted-as-no-followers = Posted as no. { $number }. Followers will see it at { $date }.

@@ -219,6 +219,7 @@ publishing = Publicando: { $amount }
 collecting-the-servers-receipts = Reuniendo los recibos de los servidores…
 save-is-held = Esta descarga continuará sola en menos de un minuto. Empezar en un momento al azar te oculta mejor.
 save-is-waiting = No está llegando nada; van { $amount }. Esta descarga continuará sola en cuanto la red responda.
+publish-is-waiting = No se está enviando nada; van { $amount }. Esta publicación continuará sola en cuanto la red responda.
 paused-at = En pausa en { $amount }.
 verified-and-handed = Verificado y entregado a tu navegador. Búscalo en sus descargas.
 posted-as-no-followers = Enviada con el n.º { $number }. Los seguidores la verán el { $date }.

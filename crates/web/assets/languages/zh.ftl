@@ -219,6 +219,7 @@ publishing = 正在发布：{ $amount }
 collecting-the-servers-receipts = 正在收集服务器的回执…
 save-is-held = 这次保存会在一分钟内自动继续。在随机时刻开始能更好地隐藏你。
 save-is-waiting = 没有数据到达，进度 { $amount }。网络一有响应，这次保存就会自动继续。
+publish-is-waiting = 没有数据发出，进度 { $amount }。网络一有响应，这次发布就会自动继续。
 paused-at = 已暂停，进度 { $amount }。
 verified-and-handed = 已验证并交给浏览器。请在浏览器的下载中查看。
 posted-as-no-followers = 已发帖，编号 { $number }。关注者将在 { $date } 看到。

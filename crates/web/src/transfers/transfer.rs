@@ -30,7 +30,7 @@ use tokio::time::sleep;
 
 use crate::{Site, familiar, publishing::Selection, random_id, unix_seconds};
 
-/// A run waits a minute for the network by itself, so this need not grow.
+/// A run waits for the network by itself, mostly for a minute, so this need not grow.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
@@ -80,7 +80,7 @@ pub struct Transfer {
     progress: Progress,
     /// How far earlier runs got. A resumed run counts from zero again, quickly.
     reached: u64,
-    /// Why the last run of a save ended, if that was an outage. The next has then begun by itself.
+    /// Why the last run of a save or publish ended, if that was an outage. The next has then begun by itself.
     outage: Option<Notice>,
 }
 
@@ -164,15 +164,18 @@ impl Transfer {
         let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
         let (has_begun, ticket) = (self.reached > 0, job.ticket());
         let (host, site) = (site.service.host(), site.clone());
-        let is_save = matches!(job, Job::Save(_));
+        let is_post = matches!(job, Job::Post { .. });
         self.outage = None;
         let _task = host.spawn_owned(Pool::Work, async move {
             let outcome = job.run(&site, &progress, has_begun).await;
             let mut outage = None;
             let phase = outcome.unwrap_or_else(|error| {
                 let is_outdated = error.downcast_ref().is_some_and(Error::is_outdated);
+                let is_outage = error.downcast_ref().is_some_and(Error::is_outage);
                 let Refusal { cause, notice } = site.explain(error);
-                outage = (is_save && cause == Cause::Outage).then(|| notice.clone());
+                // A post that began again could appear twice.
+                let goes_on = !is_post && (is_outage || cause == Cause::Outage);
+                outage = goes_on.then(|| notice.clone());
                 Phase::Failed { is_outdated, notice }
             });
             if outage.is_some() {

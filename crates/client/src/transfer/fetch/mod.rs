@@ -79,6 +79,16 @@ pub enum FetchError {
     Output(io::Error),
 }
 
+impl FetchError {
+    /// The errors whose cause can pass with nobody acting.
+    pub const OUTAGES: [Self; 3] = [Self::Offline, Self::Busy, Self::Unreachable];
+
+    /// Whether it is one of those.
+    pub fn is_outage(&self) -> bool {
+        Self::OUTAGES.iter().any(|it| std::mem::discriminant(it) == std::mem::discriminant(self))
+    }
+}
+
 /// A publication whose head is verified. Clones are cheap.
 #[derive(Clone)]
 pub struct Publication {

@@ -223,6 +223,38 @@ pub enum PublishError {
     Checkpoint(io::Error),
 }
 
+impl PublishError {
+    /// Whether the cause can pass with nobody acting, so that the same publish may work later.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Self::Offline
+            | Self::Busy
+            | Self::Unreachable
+            | Self::NoWitnesses
+            | Self::OneCourier
+            | Self::TooFewReceipts
+            | Self::RoomTaken => true,
+            Self::Wallet(error) => error.is_outage(),
+            // It has already been tried several times, and each try may cost tokens.
+            Self::Reclaimed => false,
+            Self::NoPass
+            | Self::PassRefused
+            | Self::Rationed
+            | Self::NetworkFull
+            | Self::NoRandomizers
+            | Self::OldServers
+            | Self::UnderWay
+            | Self::CostRose
+            | Self::OtherContent
+            | Self::TooLarge
+            | Self::BaseLost
+            | Self::NameTooLong
+            | Self::Source(_)
+            | Self::Checkpoint(_) => false,
+        }
+    }
+}
+
 /// What all of a client's publishes share.
 pub(super) struct Publisher {
     carrier: Carrier,

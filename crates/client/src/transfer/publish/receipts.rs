@@ -54,6 +54,11 @@ impl<'a> Parcels<'a> {
         Self { shipper, shipped: Mutex::new(Some(shipped)), randomizers }
     }
 
+    /// `None` if they have been given up.
+    pub(super) fn into_shipped(self) -> Option<Shipped> {
+        self.shipped.into_inner()
+    }
+
     /// Has a courier assemble and store the stripe. `None` if it must be uploaded whole.
     async fn store<F: Future<Output = Result<(), Trouble>>>(
         &self,

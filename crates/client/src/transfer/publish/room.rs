@@ -159,16 +159,20 @@ impl Room {
         if is_unsure { self.ask(&mut *self.reservation.lock().await).await } else { Ok(()) }
     }
 
-    /// Asks now, and again for as long as the upload lasts. It returns only when the room is gone.
+    /// Asks now, and again for as long as the upload lasts. It returns only when the room is gone,
+    /// or no upload can begin.
     pub(super) async fn keep(&self) -> PublishError {
         let lane = self.session.carrier.lane();
         // An answer is a few kilobytes, which a slow lane would feel.
         let look_every = lane.tick() * if lane.is_fast() { 15 } else { 100 };
         loop {
-            if let Err(gone @ (PublishError::NetworkFull | PublishError::RoomTaken)) =
-                self.ask(&mut *self.reservation.lock().await).await
-            {
-                return gone;
+            let outcome = self.ask(&mut *self.reservation.lock().await).await;
+            let has_uploaded = self.state.lock().first_upload_at.is_some();
+            match outcome {
+                Err(gone @ (PublishError::NetworkFull | PublishError::RoomTaken)) => return gone,
+                // The uploads have all waited behind this look, and would begin a wait of their own.
+                Err(offline @ PublishError::Offline) if !has_uploaded => return offline,
+                _ => {}
             }
             let next = Instant::now() + if self.is_short() { look_every } else { PLENTY_FOR };
             while Instant::now() + ROOM_RESERVED_FOR / 3 < next {

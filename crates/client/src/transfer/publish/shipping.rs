@@ -56,6 +56,15 @@ pub(super) struct Shipped {
     resends_left: usize,
 }
 
+/// What has come of shipping a load.
+pub(super) enum Shipping {
+    Done(Shipped),
+    /// It goes up whole, unless the lane has become slow again by then.
+    LaneWasFast,
+    /// It goes up whole, since it is small or the network keeps no parcels.
+    NotWorthIt,
+}
+
 /// One circuit, and the parcels that are on their way through it.
 struct Outlet {
     circuit: CircuitHandle,
@@ -82,23 +91,21 @@ impl<'a> Shipper<'a> {
         !self.carrier.lane().is_fast()
     }
 
-    /// Returns once they are, as when a hold ends.
-    pub(super) async fn until_in_use(&self) {
-        while !self.is_in_use() {
-            sleep(self.carrier.lane().tick()).await;
+    /// Returns once the lane has been fast, and is slow again. A hold may also fall back early.
+    pub(super) async fn until_a_hold_ends(&self) {
+        for is_in_use in [true, false] {
+            while self.is_in_use() == is_in_use {
+                sleep(self.carrier.lane().tick()).await;
+            }
         }
     }
 
-    /// `None` if the load is to be uploaded whole. `kept` counts the bytes that need no more shipping.
-    pub(super) async fn ship(
-        &self,
-        load: Bytes,
-        kept: &AtomicUsize,
-    ) -> Result<Option<Shipped>, Trouble> {
+    /// `kept` counts the bytes that need no more shipping.
+    pub(super) async fn ship(&self, load: Bytes, kept: &AtomicUsize) -> Result<Shipping, Trouble> {
         let len = load.len();
         if len <= self.part_bytes_max() {
             kept.store(len, Relaxed);
-            return Ok(None);
+            return Ok(Shipping::NotWorthIt);
         }
         let _turn = self.turn.lock().await;
         let shipment = Shipment::new(self.carrier.host().random(), len as u32);
@@ -107,7 +114,11 @@ impl<'a> Shipper<'a> {
             kept.fetch_add(bytes, Relaxed);
         };
         let is_sent = self.send(&mut shipped, VecDeque::from_iter(Some(0..len)), count).await?;
-        Ok(is_sent.then_some(shipped))
+        Ok(match is_sent {
+            true => Shipping::Done(shipped),
+            false if self.is_in_use() => Shipping::NotWorthIt,
+            false => Shipping::LaneWasFast,
+        })
     }
 
     /// Sends again what a courier says that the depots have lost. False if that is not worth it.

@@ -4,6 +4,7 @@
 //! wait for an upload. Downloads and uploads overlap, and both directions of the lane stay full.
 
 use std::{
+    mem,
     pin::pin,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     time::Duration,
@@ -31,7 +32,7 @@ use super::{
     receipts::{Parcels, Upload},
     resume::{self, Resume},
     room::Room,
-    shipping::{Shipped, Shipper},
+    shipping::{Shipper, Shipping},
     source::{Source, StackLoad},
     work::Bill,
 };
@@ -73,9 +74,9 @@ struct Made {
     tag: [u8; TAG_BYTES],
     credit: Credit,
     randomizers: [StripeName; 2],
-    shipped: Option<Shipped>,
-    /// Its load, if that was not shipped because the lane was fast.
-    unshipped: Option<Bytes>,
+    /// It is shipped again if a hold has taken the place of its parcels, and then ends.
+    load: Bytes,
+    shipping: Shipping,
     _place: OwnedSemaphorePermit,
 }
 
@@ -229,8 +230,7 @@ impl Staging<'_> {
             }
         };
         let mut credit = self.progress.credit(load.credit);
-        let unshipped = (!self.shipper.is_in_use()).then(|| load.bytes.clone());
-        let (pair, shipped) = self.ship_beside(pair, &load.bytes, &mut credit).await?;
+        let (pair, shipping) = self.ship_beside(pair, &load.bytes, &mut credit).await?;
         let (mut randomizers, mut upload) = self.mix(&load.bytes, pair, mark.filler).await;
         while redraws > 0 && !self.room.has_place(upload.name).await {
             redraws -= 1;
@@ -243,8 +243,8 @@ impl Staging<'_> {
         let tag = mark.tag;
         self.picker.note(upload.name, stack.stripes());
         self.log.note(mark, load.sent, stack, upload.name).await?;
-        let made =
-            Made { stack, upload, tag, credit, randomizers, shipped, unshipped, _place: place };
+        let load = load.bytes;
+        let made = Made { stack, upload, tag, credit, randomizers, load, shipping, _place: place };
         Ok(Stacked::Made(Box::new(made)))
     }
 
@@ -254,9 +254,9 @@ impl Staging<'_> {
         pair: impl Future<Output = Result<Pair, PublishError>>,
         load: &Bytes,
         credit: &mut Credit,
-    ) -> Result<(Pair, Option<Shipped>), PublishError> {
+    ) -> Result<(Pair, Shipping), PublishError> {
         if !self.shipper.is_in_use() {
-            return Ok((pair.await?, None));
+            return Ok((pair.await?, Shipping::LaneWasFast));
         }
         let (flow, has_pair, kept) =
             (&self.picker.session.flow, AtomicBool::new(false), AtomicUsize::new(0));
@@ -327,26 +327,32 @@ impl Staging<'_> {
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
         loop {
-            // A hold of a fast lane has ended since it was made, and it cannot go up whole.
-            if let Some(load) = made.unshipped.take_if(|_| self.shipper.is_in_use()) {
-                made.shipped = self.shipper.ship(load, &AtomicUsize::new(0)).await?;
+            if matches!(made.shipping, Shipping::LaneWasFast) && self.shipper.is_in_use() {
+                made.shipping = self.shipper.ship(made.load.clone(), &AtomicUsize::new(0)).await?;
+                continue;
             }
-            let may_slow_down = made.unshipped.is_some() && self.publisher.carrier.hold().is_some();
+            let parcels = match mem::replace(&mut made.shipping, Shipping::LaneWasFast) {
+                Shipping::Done(it) => Some(Parcels::new(&self.shipper, it, made.randomizers)),
+                Shipping::LaneWasFast | Shipping::NotWorthIt => None,
+            };
+            // On a slow lane a whole upload would go on trying for a minute, and then fail.
             tokio::select! {
                 biased;
-                outcome = self.stage(session, &mut made) => match outcome {
-                    Err(_) if made.unshipped.is_some() && self.shipper.is_in_use() => {}
-                    outcome => return outcome,
-                },
-                // The store would go on trying for a minute.
-                () = self.shipper.until_in_use(), if may_slow_down => {}
+                () = self.shipper.until_a_hold_ends() => {}
+                outcome = self.stage(session, &mut made, parcels.as_ref()) => return outcome,
+            }
+            if let Some(shipped) = parcels.and_then(Parcels::into_shipped) {
+                made.shipping = Shipping::Done(shipped);
             }
         }
     }
 
-    async fn stage(&self, session: &Session, made: &mut Made) -> Result<(), PublishError> {
-        let parcels =
-            made.shipped.take().map(|it| Parcels::new(&self.shipper, it, made.randomizers));
+    async fn stage(
+        &self,
+        session: &Session,
+        made: &mut Made,
+        parcels: Option<&Parcels<'_>>,
+    ) -> Result<(), PublishError> {
         let name = made.upload.name;
         // Its first courier may have parked it. The failed seal has shown its name to another anyway.
         let shunned = self.losses.lost_by(&name);
@@ -356,7 +362,7 @@ impl Staging<'_> {
         };
         if self
             .room
-            .insist(|| made.upload.stage(session, self.payer, parcels.as_ref(), shunned, stored))
+            .insist(|| made.upload.stage(session, self.payer, parcels, shunned, stored))
             .await?
         {
             self.bill.into_iter().for_each(Bill::spend);

@@ -34,7 +34,7 @@ use zeroize::Zeroizing;
 
 use self::{
     cost::{caution, cost_if_running, cost_of, tokens_max, write_cost},
-    upload::{Upload, hold, publish, publish_through_outages},
+    upload::{Upload, hold, publish, publish_through_outages, through_outages},
 };
 use super::{bar::StepsBar, home::check_site, keys, qr, terminal::Terminal};
 use crate::{
@@ -236,6 +236,7 @@ fn survey(
             _ => bail!(UNEXPECTED),
         }
     };
+    let ask = |key| if args.keep_trying { through_outages(&home, || ask(key)) } else { ask(key) };
     let pieces = base.map(ask).transpose()?;
     // A base or an earlier try may have paid for any part of it.
     let allowance = allowance.filter(|_| base.is_none() && !home.has_checkpoints());

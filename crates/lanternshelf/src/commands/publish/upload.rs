@@ -24,6 +24,7 @@ use crate::{
 };
 
 const READY_CHECK: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_secs(16);
 
 /// A source, and all that it gave if it is a pipe that must be paid for.
 pub(super) struct Upload {
@@ -44,26 +45,39 @@ pub(super) fn hold(
     })
 }
 
-/// After each outage it waits for the client to be ready, and goes on as a repeated command would.
-pub(super) fn publish_through_outages(
-    home: &Home,
-    upload: &Arc<Upload>,
-    mut draft: Draft,
-    stand_out: bool,
-) -> Result<Zeroizing<String>> {
-    let (due_max, is_rationed) = (draft.due_max, control::status(home)?.allowance.is_some());
+/// Runs `step` again after each outage, once the client is ready.
+pub(super) fn through_outages<T>(home: &Home, mut step: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut pause = READY_CHECK;
     loop {
-        match publish(home, upload, draft, stand_out) {
-            Err(error) if error.is::<Outage>() => eprintln!("warning: {error}\nStill trying."),
+        match step() {
+            Err(error) if error.is::<Outage>() => eprintln!("warning: {error:#}\nStill trying."),
             outcome => return outcome,
         }
-        thread::sleep(READY_CHECK);
+        // A step can fail at once while the client stays ready.
+        thread::sleep(pause);
+        pause = PAUSE_MAX.min(2 * pause);
         while !control::status(home)?.ready {
             thread::sleep(READY_CHECK);
         }
-        upload.source.ensure_unchanged()?;
-        draft = Draft { due_max, ..upload.source.draft(home, is_rationed)? };
     }
+}
+
+/// After each outage it goes on as a repeated command would.
+pub(super) fn publish_through_outages(
+    home: &Home,
+    upload: &Arc<Upload>,
+    draft: Draft,
+    stand_out: bool,
+) -> Result<Zeroizing<String>> {
+    let (due_max, is_rationed) = (draft.due_max, control::status(home)?.allowance.is_some());
+    let redraft = || {
+        upload.source.ensure_unchanged()?;
+        anyhow::Ok(Draft { due_max, ..upload.source.draft(home, is_rationed)? })
+    };
+    let mut first = Some(draft);
+    through_outages(home, || {
+        publish(home, upload, first.take().map_or_else(redraft, Ok)?, stand_out)
+    })
 }
 
 /// Sends the source to the running client, as often as it asks, and waits for the key.

@@ -58,3 +58,34 @@ fn the_loss_of_a_zone_costs_no_token_and_stops_no_feed() {
         assert_eq!(home.client.carrier().directory().current().len(), 63);
     });
 }
+
+#[test]
+fn b5052_a_publish_calls_it_an_outage_if_its_line_or_half_of_the_holders_are_down() {
+    for houses in [&[House::Guard][..], &[House::Middle, House::Courier]] {
+        World::run(3, async |world| {
+            let spec = ClusterSpec { servers: 30, grace: 3600 * SECOND, ..Default::default() };
+            let cluster = Cluster::start(&world, spec);
+            let home = Home::new(&cluster, &new_pass(&cluster, 20).await).await;
+            let down = houses.iter().flat_map(|it| cluster.house(*it)).step_by(houses.len());
+            down.for_each(|it| it.machine.pause());
+            let error = home.file(&cluster, 4).await.unwrap_err();
+            assert!(error.is_outage(), "{error}");
+        });
+    }
+}
+
+#[test]
+fn b5055_a_publish_that_begins_offline_fails_after_the_minute_that_it_names() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let client = cluster.client(Lane::Desk).await;
+        // It gets its stock of randomizers.
+        client.publish_bytes("first", world.random_bytes(1000)).await.unwrap();
+        tokio::time::sleep(15 * SECOND).await;
+        cluster.house(House::Guard).for_each(|it| it.machine.pause());
+        let began = world.elapsed();
+        let outcome = client.publish_bytes("memo", world.random_bytes(1000)).await;
+        assert!(matches!(outcome, Err(shelf_client::PublishError::Offline)));
+        assert!(world.elapsed() - began < 70 * SECOND, "{:?}", world.elapsed() - began);
+    });
+}

@@ -176,3 +176,23 @@ fn a_hold_that_servers_have_no_room_for_leaves_the_client_its_own_lane_and_says_
         }
     });
 }
+
+#[test]
+fn b5053_a_publish_goes_on_when_a_hold_falls_back() {
+    // The hold begins amid the parcels, and as the last of them arrives.
+    crate::in_parallel([30.0, 85.0], |&ahead| {
+        World::run(4, async |world| {
+            let limits = Limits { bandwidth: Some(500_000), ..Limits::default() };
+            let spec = ClusterSpec { limits, ..ClusterSpec::default() };
+            let cluster = Cluster::start_uneven(&world, spec, |_| limits.bandwidth);
+            sleep(until_mark(&cluster) + MARK - seconds(100.0)).await;
+            let client = cluster.client(Lane::Reader).await;
+            client.carrier().hold_field(Span::Hour).await.unwrap();
+            sleep(until_mark(&cluster) - seconds(ahead)).await;
+            let content = world.random_bytes(150_000);
+            let key = client.publish_bytes("memo", content.clone()).await.unwrap();
+            assert_eq!(client.carrier().status().outage, Some(Outage::Full), "no hold fell back");
+            assert!(cluster.fetch(&key).await.unwrap() == content);
+        });
+    });
+}
