@@ -5,6 +5,8 @@ Four publishes in turn passed, and so did six at once with no plans. 0.6 passed 
 
 **Cause.** Not traced. The small holders took in 24 to 29 MB to store 2 to 8 MB, so a `Put` that is given up and sent again is a suspect.
 
-**Fix.** None has been tried. That of [B2400](b2400-stripes-gather-on-quick-holders.md) refuses more such writes. With it, one run on overloaded cores gave one key in 12 tries, and that file outlasted its worst tenth.
+**In 0.8** no fix was tried. That of [B2400](b2400-stripes-gather-on-quick-holders.md) refuses more such writes. With it, one run on overloaded cores gave one key in 12 tries, and that file outlasted its worst tenth.
 
-**Test.** None.
+**In part, in 0.9.** A courier remembers the stores that it has not finished, and a repeat sends only what holders lack. A repeat through another courier still sends all, and the tester's case has not been run again.
+
+**Test.** `courier::slow_disks::b2401_…`, for that part.

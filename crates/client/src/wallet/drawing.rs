@@ -128,7 +128,12 @@ impl Wallet {
         is_check: bool,
     ) -> io::Result<Due> {
         if is_check || self.doubts_clock() || self.due(self.period()).await == Due::Draw {
+            let believed = self.period();
             self.ask_the_time(circuit).await;
+            // A backup needs the seeds of the true periods, before anything is drawn from them.
+            if self.period() != believed {
+                self.turn_the_calendar().await;
+            }
         }
         let mut worst = if self.doubts_clock() { Due::TopUp } else { Due::Nothing };
         for period in self.periods(lead) {

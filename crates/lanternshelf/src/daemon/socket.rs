@@ -10,7 +10,6 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use shelf_browse::BrowseError;
 use shelf_client::{Draft, Kind, Plan, Progress, PublishError, Ticket};
 use shelf_format::FileKey;
 use shelf_net::{awake, host::Pool, roster::NetworkFile};
@@ -20,6 +19,7 @@ use shelf_runtime::{
 };
 use shelf_sdk::{
     Error, FetchError,
+    browse::BrowseError,
     browse::Link,
     home::{Claim, Home, SOCKET},
     saving::{Destination, SaveError},

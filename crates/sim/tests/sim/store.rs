@@ -419,13 +419,14 @@ fn b5036_a_write_that_failed_leaves_no_label_and_a_slot_that_is_used_again_keeps
 #[test]
 fn b5036_a_holder_erases_strays_by_itself() {
     World::run(1, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let cluster = Cluster::start(&world, ClusterSpec { slots: 400, ..ClusterSpec::default() });
         let holder = &cluster.servers[1];
         let store = holder.store();
         holder.kill();
-        holder.disk.lose_power_in_sync(1, || {});
+        // The slots are flushed, and the table is never written.
+        holder.disk.set_failing_reads(true);
         assert!(store.put(&blocks(24)).is_err());
-        holder.disk.power_on();
+        holder.disk.set_failing_reads(false);
         let count = || strays_under(&holder.disk, &holder.store_key());
         assert!(count() > 0);
         holder.restart();

@@ -223,6 +223,31 @@ fn a_clock_that_is_forty_days_ahead_is_named_and_stops_nothing() {
 }
 
 #[test]
+fn b5346_the_backup_of_a_home_whose_clock_was_months_ahead_has_the_next_periods_allowance() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 5).await;
+        let home = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
+        home.machine.jump_clock(90 * DAY_SECONDS);
+        home.memo(&cluster).await.unwrap();
+        let backup = home.stop();
+
+        let machines = cluster.servers.iter().map(|it| &it.machine);
+        let stewards = cluster.stewards.iter().map(|it| &it.machine);
+        machines.chain(stewards).for_each(|it| it.jump_clock(MONTH_SECONDS));
+        sleep(60 * SECOND).await;
+        // The home draws again and is lost. Then its backup takes its place.
+        for _ in 0..2 {
+            let home = Home::launch(&cluster, &pass, Lane::Desk, backup.clone());
+            home.machine.jump_clock(MONTH_SECONDS);
+            sleep(180 * SECOND).await;
+            assert_eq!(home.unspent(), 5);
+            home.stop();
+        }
+    });
+}
+
+#[test]
 fn a_full_disk_is_named_and_costs_no_token_whenever_it_fills() {
     for (seed, fills_after_millis) in
         [(7, 0), (107, 0), (207, 1500), (307, 2500), (407, 3500), (7, 60_000)]

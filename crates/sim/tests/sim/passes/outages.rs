@@ -2,6 +2,7 @@
 
 use shelf_client::{Feeds, feeds};
 use shelf_format::feed::FeedSecret;
+use shelf_net::roster::House;
 use shelf_sim::{ClusterSpec, World};
 use tokio::time::timeout;
 

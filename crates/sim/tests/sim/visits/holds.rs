@@ -4,7 +4,7 @@ use shelf_client::carrier::{HoldError, Outage};
 use shelf_net::hold::{MARK, Span};
 use shelf_server::Limits;
 use shelf_sim::ClusterSpec;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 
@@ -190,9 +190,10 @@ fn b5053_a_publish_goes_on_when_a_hold_falls_back() {
             client.carrier().hold_field(Span::Hour).await.unwrap();
             sleep(until_mark(&cluster) - seconds(ahead)).await;
             let content = world.random_bytes(150_000);
-            let key = client.publish_bytes("memo", content.clone()).await.unwrap();
+            let publish = timeout(seconds(300.0), client.publish_bytes("memo", content.clone()));
+            let key = publish.await.expect("it stands still").unwrap();
             assert_eq!(client.carrier().status().outage, Some(Outage::Full), "no hold fell back");
-            assert!(cluster.fetch(&key).await.unwrap() == content);
+            assert!(client.fetch_bytes(&key).await.unwrap() == content);
         });
     });
 }
