@@ -8,20 +8,22 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use shelf_net::{host::Pool, lane::Lane, source::Source};
+use shelf_net::{
+    host::{Host, Pool},
+    lane::Lane,
+    source::Source,
+};
 use shelf_node::{LaneRates, Node, savings};
 use tokio::time::sleep;
 
 use super::{
     rate_limits::{RateLimits, RateRange},
+    revocation::Revocation,
     spare::{Loan, Room, Spare},
 };
 
@@ -56,8 +58,8 @@ pub struct Bandwidth {
 
 #[derive(Default)]
 struct Books {
-    /// Each with its flag for being revoked. The last gives way first.
-    grants: BTreeMap<Key, Arc<AtomicBool>>,
+    /// The last gives way first.
+    grants: BTreeMap<Key, Arc<Revocation>>,
     serials: u64,
     /// The limits, and the roster's generation and repair's need that they were worked out for.
     limits: Option<([u64; 2], RateRange)>,
@@ -85,7 +87,7 @@ pub enum Grant {
 pub struct Allotment {
     bandwidth: Bandwidth,
     key: Key,
-    is_revoked: Arc<AtomicBool>,
+    revocation: Arc<Revocation>,
 }
 
 impl Bandwidth {
@@ -212,8 +214,8 @@ impl Bandwidth {
     /// Takes back the allotment that is the first to give way, if its class `may_go`.
     fn revoke_weakest(&self, books: &mut Books, may_go: impl Fn(Class) -> bool) -> Option<()> {
         let weakest = books.grants.last_entry().filter(|it| may_go(it.key().0))?;
-        let ((_, largest, _), is_revoked) = weakest.remove_entry();
-        is_revoked.store(true, Relaxed);
+        let ((_, largest, _), revocation) = weakest.remove_entry();
+        revocation.revoke();
         self.allotted.dec_by(largest as i64);
         self.revocations.inc();
         Some(())
@@ -238,9 +240,9 @@ impl Bandwidth {
         self.allotted.inc_by(rate as i64);
         self.spare.take_back(self.left_of(limits.total));
         books.serials += 1;
-        let (key, is_revoked) = ((class, rate, books.serials), Arc::<AtomicBool>::default());
-        books.grants.insert(key, is_revoked.clone());
-        Some(Grant::Allotted(Allotment { bandwidth: self.clone(), key, is_revoked }))
+        let (key, revocation) = ((class, rate, books.serials), Arc::<Revocation>::default());
+        books.grants.insert(key, revocation.clone());
+        Some(Grant::Allotted(Allotment { bandwidth: self.clone(), key, revocation }))
     }
 }
 
@@ -260,17 +262,35 @@ impl Grant {
             Self::Lent(loan) => return loan.give_way(),
         };
         let grants = &mut bandwidth.books.lock().grants;
-        if let Some(flag) = grants.remove(key) {
+        if let Some(revocation) = grants.remove(key) {
             key.0 = Class::Orphan;
-            grants.insert(*key, flag);
+            grants.insert(*key, revocation);
         }
     }
 
-    /// Whether another has taken its room. Its owner must then stop sending.
+    /// Whether another has taken its room. An owner that asks must do so on its own beat, since
+    /// its peer may send nothing. Any other uses [`Self::pays_for`].
     pub fn is_revoked(&self) -> bool {
+        self.revocation().has_come()
+    }
+
+    /// Has `end` called on `owner` as soon as another takes its room.
+    pub(super) fn pays_for<T: Send + Sync + 'static>(
+        &self,
+        host: &Host,
+        owner: &Arc<T>,
+        end: fn(&T),
+    ) {
+        let (host, owner) = (host.clone(), Arc::downgrade(owner));
+        // In a task, since the books are locked while they revoke.
+        let ending = async move { owner.upgrade().iter().for_each(|it| end(it)) };
+        self.revocation().set_ending(Box::new(move || host.spawn(Pool::Paced, ending)));
+    }
+
+    fn revocation(&self) -> &Revocation {
         match self {
-            Self::Allotted(it) => it.is_revoked.load(Relaxed),
-            Self::Lent(loan) => loan.is_revoked(),
+            Self::Allotted(it) => &it.revocation,
+            Self::Lent(loan) => loan.revocation(),
         }
     }
 }

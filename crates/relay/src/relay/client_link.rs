@@ -29,7 +29,7 @@ use super::{
     bandwidth::{Grant, Priority},
     hop::Hop,
     meter::{Intake, Meter},
-    port::Port,
+    port::{End, Port},
     roster_feed::{Piece, RosterFeed},
     sources::Place,
     spare::{Loan, Notice},
@@ -38,6 +38,8 @@ use super::{
 const DEAD_AFTER: Duration = Duration::from_secs(10);
 /// A client that was told to step down may take this much longer than the notice.
 const STEP_GRACE: Duration = Duration::from_secs(2);
+/// Legs follow their link down a step once their larger tails have ended, which takes under this.
+const LEGS_STEP_WITHIN: Duration = Duration::from_secs(10);
 const CIRCUITS_MAX: usize = 8;
 const BACKLOG_MAX: Duration = Duration::from_secs(8);
 const BULK_BACKLOG_BYTES_MAX: usize = 2 * BULK_PART_BYTES_MAX;
@@ -71,6 +73,8 @@ pub struct ClientLink {
     relief_until: Instant,
     /// When a visit's link ends, unless it has stepped down to that lane by then.
     deadline: Option<(Instant, Option<Lane>)>,
+    /// The fastest step that its legs may run on, and when that falls to the link's own.
+    legs_step: (Lane, Option<Instant>),
     /// Ticks left before a refused link is dropped, which lets the refusal out.
     refused: Option<u8>,
     new_phase: Option<Duration>,
@@ -111,9 +115,7 @@ impl ClientLink {
 
     fn in_mode(mode: Mode, relay: Arc<Relay>, port: Arc<Port>) -> Self {
         let (lane, now) = (port.lane, Instant::now());
-        // Clients of 0.6 open on `pocket` as fast as on `reader`.
-        let metered_as = if lane == Lane::Pocket { Lane::Reader } else { lane };
-        let up_rate = Beat::opening(metered_as, Mode::Active, Direction::Up).rate();
+        let up_rate = Beat::opening(lane, Mode::Active, Direction::Up).rate();
         let cursor = relay.bulletin.read().cursor();
         Self {
             broadcast: (cursor, Bytes::new()),
@@ -131,6 +133,7 @@ impl ClientLink {
             is_going_warm: false,
             relief_until: now,
             deadline: None,
+            legs_step: (lane, None),
             refused: None,
             new_phase: None,
             intake: Intake::new(up_rate, REQUEST_INTERVAL, REQUEST_BURST),
@@ -230,12 +233,29 @@ impl ClientLink {
     }
 
     /// Follows a visit's client down to `lane`.
-    fn step_down(&mut self, lane: Lane) {
+    fn step_down(&mut self, lane: Lane, now: Instant) {
+        if lane != self.schedule.lane() {
+            self.legs_step.1 = Some(now + LEGS_STEP_WITHIN);
+        }
         self.schedule.step_down(lane);
         self.loan().inspect(|loan| loan.step_down(lane));
         self.place.iter().for_each(|it| _ = it.set_weight(self.relay.weight(lane, Mode::Active)));
         self.deadline
             .take_if(|(_, most)| most.is_some_and(|it| lane.down_rate() <= it.down_rate()));
+    }
+
+    /// Ends the legs that have not followed the link down, since its loan no longer covers them.
+    fn keep_legs_in_step(&mut self, now: Instant) {
+        if self.legs_step.1.is_some_and(|at| at <= now) {
+            self.legs_step = (self.schedule.lane(), None);
+            self.port.hops().for_each(|hop| hop.keep_within(self.schedule.lane()));
+        }
+    }
+
+    /// Whether the body of a `Run` names a faster step than its legs may have.
+    fn is_above_step(&self, run: &[u8]) -> bool {
+        let step = self.port.lane.step_named(run);
+        step.is_some_and(|it| it.down_rate() > self.legs_step.0.down_rate())
     }
 
     fn running_max(&self, now: Instant) -> usize {
@@ -339,13 +359,13 @@ impl Endpoint for ClientLink {
         self.loan().inspect(|loan| loan.note_tick(now, self.interval(), taken));
         prefetch(&*self.port);
         self.give_notice(now);
+        self.keep_legs_in_step(now);
         let is_over = self.port.lane.is_spare() && now - self.made_at > visit::LENGTH
             || self.deadline.is_some_and(|(at, _)| at <= now);
-        if self
-            .active
-            .take_if(|(_, rates)| is_over || rates.iter().any(Grant::is_revoked))
-            .is_some()
-        {
+        let active = self.active.iter().flat_map(|(_, rates)| rates);
+        let is_revoked = active.chain(&self.warm_rate).any(Grant::is_revoked);
+        if is_revoked || is_over && self.active.is_some() {
+            (self.active, self.warm_rate) = (None, None);
             self.refuse();
         }
         let served = if self.active.is_some() { self.port.running() } else { self.port.circuits() };
@@ -411,7 +431,7 @@ impl Endpoint for ClientLink {
             },
             Kind::Step if self.port.lane.is_spare() => {
                 let lane = self.schedule.lane().step_named(frame.body);
-                self.step_down(lane.ok_or(LinkError::Violation)?);
+                self.step_down(lane.ok_or(LinkError::Violation)?, now);
             }
             Kind::Ping => self.answer_ping(now),
             Kind::Roster if self.roster.is_none() => {
@@ -429,6 +449,9 @@ impl Endpoint for ClientLink {
                     || self.port.running() >= self.running_max(now) =>
             {
                 return Err(LinkError::Violation);
+            }
+            Kind::Run if self.is_above_step(frame.body) => {
+                self.port.hop(frame.circuit).inspect(|hop| hop.close(End::Broken));
             }
             Kind::Cell | Kind::Note | Kind::Rank | Kind::Run | Kind::Close => {
                 if let Some(hop) = self.port.hop(frame.circuit) {

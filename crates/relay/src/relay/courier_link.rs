@@ -96,10 +96,7 @@ impl CourierLink {
                 self.run_up = None;
                 self.schedule(frame.circuit, first_due);
             }
-            (Kind::Cell, Some(CircuitEnd { tip, errands, rate, .. })) => {
-                if rate.as_ref().is_some_and(Grant::is_revoked) {
-                    return Err(End::NoRoom);
-                }
+            (Kind::Cell, Some(CircuitEnd { tip, errands, .. })) => {
                 let errands = errands.get_or_insert_with(|| {
                     self.starting.push_back((now + lane.shape().round_trip_max(), frame.circuit));
                     Errands::new(lane)
@@ -197,6 +194,11 @@ impl Endpoint for CourierLink {
             let Some((due, circuit)) = self.due_order.pop_front_if(|(due, _)| *due <= now) else {
                 break;
             };
+            let rate = self.circuits.get(&circuit).and_then(|end| end.rate.as_ref());
+            if rate.is_some_and(Grant::is_revoked) {
+                self.close(circuit, End::NoRoom);
+                continue;
+            }
             self.queue_cell(circuit);
             // A circuit that fell behind may catch up by two cells, out of the link's slack.
             self.schedule(circuit, (due + tick).max(now - tick));

@@ -15,6 +15,7 @@ use shelf_net::{
     host::Pool,
     lane::{Direction, Lane},
     link::frame::{CircuitId, Frame, Kind},
+    roster::House,
     wire,
 };
 use tokio::time::{Instant, sleep_until};
@@ -35,6 +36,8 @@ const BURST_TICKS: u32 = 15;
 const NOTES_PER_NOTE: u8 = 2;
 /// Enough for a standby and its successor.
 const NOTES_DUE_MAX: u8 = 2 * NOTES_PER_NOTE;
+/// Where a client's own guard may take its leg: to an usher, or straight to a middle.
+const AFTER_GUARD: &[House] = &[House::Guard, House::Middle];
 
 pub struct Hop {
     lane: Lane,
@@ -83,7 +86,7 @@ impl Hop {
     /// Answers a client's `Create` by passing its share to the middle that it names.
     pub fn create(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
         let Some(hop) = Self::accept(relay, port, frame.circuit) else { return };
-        let result = hop.connect(relay, frame.body, &mut hop.state.lock().onward);
+        let result = hop.connect(relay, frame.body, AFTER_GUARD, &mut hop.state.lock().onward);
         hop.settle(result);
     }
 
@@ -147,22 +150,38 @@ impl Hop {
         state.onward.take().inspect(|onward| onward.close(End::Broken));
     }
 
-    /// `request` is the middle's id and a key share for it.
+    /// Ends a leg that runs on a faster step than `lane`.
+    pub fn keep_within(&self, lane: Lane) {
+        let step = self.state.lock().running.as_ref().map(|it| it.lane);
+        if step.is_some_and(|it| it.down_rate() > lane.down_rate()) {
+            self.close(End::Broken);
+        }
+    }
+
+    /// `request` is the next hop's id and a key share for it.
     fn connect(
         self: &Arc<Self>,
         relay: &Arc<Relay>,
         request: &[u8],
+        houses: &[House],
         onward: &mut Option<Outlet>,
     ) -> Result<(), End> {
         let split = request.len().checked_sub(SHARE_BYTES).ok_or(End::Broken)?;
-        let (middle, share) = request.split_at(split);
-        onward.insert(self.reach(relay, middle)?).send(Kind::Create, share);
+        let (next, share) = request.split_at(split);
+        onward.insert(self.reach(relay, next, houses)?).send(Kind::Create, share);
         Ok(())
     }
 
-    /// A new circuit on the link to the server whose id is `next`.
-    fn reach(self: &Arc<Self>, relay: &Arc<Relay>, next: &[u8]) -> Result<Outlet, End> {
+    /// A new circuit on the link to the server whose id is `next`, which must be in one of `houses`.
+    /// A leg that went from usher to usher would borrow its bandwidth any number of times.
+    fn reach(
+        self: &Arc<Self>,
+        relay: &Arc<Relay>,
+        next: &[u8],
+        houses: &[House],
+    ) -> Result<Outlet, End> {
         let next = wire::decode(next).map_err(|_| End::Broken)?;
+        relay.house_of(&next).filter(|it| houses.contains(it)).ok_or(End::Broken)?;
         let port = relay.onward(next, self.lane).ok_or(End::Broken)?;
         port.allocate(Passage::Hop(self.clone())).ok_or(End::Broken)
     }
@@ -180,8 +199,7 @@ impl Hop {
             return Ok(());
         }
         match (usher, frame.kind) {
-            (Some(usher), _) if usher.is_revoked() => return Err(End::NoRoom),
-            (Some(usher), Kind::Run) => usher.run(self.step_named(frame.body)?)?,
+            (Some(usher), Kind::Run) => usher.run(self, self.step_named(frame.body)?)?,
             (Some(usher), Kind::Close) if frame.body == CLIENT_GONE && running.is_none() => {
                 self.await_client(usher);
                 return Ok(());
@@ -190,7 +208,12 @@ impl Hop {
                 usher.tether.received();
                 usher.asked_at = now;
                 if let Some(keys) = usher.keys.as_mut().filter(|_| onward.is_none()) {
-                    return self.connect(&usher.relay, keys.open(frame.body)?, onward);
+                    return self.connect(
+                        &usher.relay,
+                        keys.open(frame.body)?,
+                        &[House::Middle],
+                        onward,
+                    );
                 }
             }
             _ => {}

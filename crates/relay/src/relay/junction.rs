@@ -150,7 +150,7 @@ impl Junction {
         }
         self.with(now, |state, time| {
             state
-                .try_forward(relay, now, time, frame)
+                .try_forward(self, relay, now, time, frame)
                 .unwrap_or_else(|end| state.end_leg(time, end));
             if state.running.is_some() && std::mem::take(&mut state.is_second) {
                 relay.second_legs.add(lane, self);
@@ -180,11 +180,6 @@ impl Junction {
     /// Queues the cells that are due to go up `tail`, and says when its link should ask again.
     pub fn fill_slots(&self, tail: TailId, now: Instant) -> Option<Instant> {
         self.with(now, |state, time| {
-            if state.grant.as_ref().is_some_and(Grant::is_revoked) {
-                state.end_leg(time, End::NoRoom);
-                state.anchor.abort();
-                return None;
-            }
             while let Some(cell) = state.anchor.poll_slot(time, tail)
                 && let Some((onward, _)) = state.tails.get(&tail)
             {
@@ -213,6 +208,14 @@ impl Junction {
         self.with(Instant::now(), |state, time| state.anchor.tail_ended(time, tail, Loss::Failed));
     }
 
+    /// Ends the leg and all of its tails at once.
+    fn give_up_room(&self) {
+        self.with(Instant::now(), |state, time| {
+            state.end_leg(time, End::NoRoom);
+            state.anchor.abort();
+        });
+    }
+
     /// Runs `change`, and then sends whatever has come of it.
     fn with<T>(&self, now: Instant, change: impl FnOnce(&mut State, Time) -> T) -> T {
         let state = &mut *self.state.lock();
@@ -235,6 +238,7 @@ impl Junction {
 impl State {
     fn try_forward(
         &mut self,
+        junction: &Arc<Junction>,
         relay: &Relay,
         now: Instant,
         time: Time,
@@ -243,13 +247,13 @@ impl State {
         let back = self.back.as_ref().ok_or(End::Broken)?;
         let port = &back.port;
         match (frame.kind, &self.grant) {
-            (_, Some(grant)) if grant.is_revoked() => return Err(End::NoRoom),
             (Kind::Note, _) => self.anchor.handle_note(time, frame.body)?,
             (Kind::Rank, None) => self.is_second = port.lane.is_fast() && !frame.flag(),
             (Kind::Run, None) => {
                 self.lane = port.lane.step_named(frame.body).ok_or(End::Broken)?;
                 self.anchor.run_on(self.lane as u8)?;
-                self.grant = Some(relay.reserve(self.lane, self.lane.middle_rate())?);
+                let grant = self.grant.insert(relay.reserve(self.lane, self.lane.middle_rate())?);
+                grant.pays_for(&relay.node.host, junction, Junction::give_up_room);
                 let ticks_down = port.lane.shape().ticks_down;
                 let mut slot = if ticks_down { back.open() } else { port.add_running(self.lane) };
                 slot.set_lane(self.lane);

@@ -17,6 +17,7 @@ mod port;
 mod queue;
 mod rate_limits;
 mod relay_link;
+mod revocation;
 mod roster_feed;
 mod run_up;
 mod second_legs;
@@ -162,7 +163,11 @@ impl Relay {
     }
 
     fn house(&self) -> Option<House> {
-        self.node.directory.current().admitted(&self.node.id).map(|member| member.house)
+        self.house_of(&self.node.id)
+    }
+
+    fn house_of(&self, server: &ServerId) -> Option<House> {
+        self.node.directory.current().admitted(server).map(|member| member.house)
     }
 
     /// The link to the next hop, dialled if need be. `None` unless the roster allows it.
@@ -218,7 +223,8 @@ fn may_relay(roster: &Roster, from: &ServerId, to: &ServerId, lane: Lane) -> boo
 fn may_visit(roster: &Roster, from: &ServerId, to: &ServerId) -> bool {
     let hops = roster.admitted(from).zip(roster.admitted(to));
     hops.is_some_and(|(from, to)| {
-        from.house.next() == Some(to.house) || [from.house, to.house] == [House::Guard; 2]
+        let is_usher = [from.house, to.house] == [House::Guard; 2] && from.id() != to.id();
+        from.house.next() == Some(to.house) || is_usher
     })
 }
 

@@ -105,6 +105,14 @@ impl Port {
         Some(hop)
     }
 
+    /// All circuits of a client's link.
+    pub fn hops(&self) -> impl Iterator<Item = Arc<Hop>> {
+        self.passages().into_iter().filter_map(|it| match it {
+            Passage::Hop(hop) => Some(hop),
+            _ => None,
+        })
+    }
+
     pub fn circuits(&self) -> usize {
         self.table.lock().passages.len()
     }

@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU8, Ordering::Relaxed},
+        atomic::{AtomicU8, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -27,7 +27,7 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
-use super::strain::Strain;
+use super::{revocation::Revocation, strain::Strain};
 
 /// A source that holds more than this part of the room, in at least so many links, gives way first.
 /// A small guard has room for about ten, of which a few often share an address by chance.
@@ -112,7 +112,7 @@ pub struct Loan {
 
 /// What a loan's owner reads on each tick, without a lock.
 struct Terms {
-    is_revoked: AtomicBool,
+    revocation: Revocation,
     /// The byte of the lane that a link may have after the coming mark, or one of the two below.
     next_lane: AtomicU8,
 }
@@ -260,7 +260,7 @@ impl Spare {
     fn lend(&self, books: &mut Books, to: Use, rate: u64) -> Loan {
         books.serials += 1;
         let key = (to, books.serials);
-        let terms = Arc::new(Terms { is_revoked: false.into(), next_lane: KEEPS.into() });
+        let terms = Arc::new(Terms { revocation: Revocation::default(), next_lane: KEEPS.into() });
         books.loans.insert(key, (rate, terms.clone()));
         self.lent.inc_by(rate as i64);
         Loan { spare: self.clone(), key, terms }
@@ -279,7 +279,7 @@ impl Spare {
 
     fn revoke(&self, books: &mut Books, key: Key) {
         if let Some(terms) = self.remove(books, key) {
-            terms.is_revoked.store(true, Relaxed);
+            terms.revocation.revoke();
             self.shortened.inc();
         }
     }
@@ -341,7 +341,11 @@ impl Books {
 impl Loan {
     /// Whether its room has been taken back. Its owner must then stop sending.
     pub fn is_revoked(&self) -> bool {
-        self.terms.is_revoked.load(Relaxed)
+        self.revocation().has_come()
+    }
+
+    pub(super) fn revocation(&self) -> &Revocation {
+        &self.terms.revocation
     }
 
     /// What the plan for the coming mark asks of its link, once.

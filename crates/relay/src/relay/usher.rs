@@ -6,7 +6,7 @@ use shelf_circuit::{tether::Tether, usher::Usher};
 use shelf_net::lane::{Direction, Lane};
 use tokio::time::Instant;
 
-use super::{Relay, bandwidth::Grant, port::End};
+use super::{Relay, bandwidth::Grant, hop::Hop, port::End};
 
 /// A note goes back a multiple of this after the one that it answers, or the guard could time how far
 /// away the middle is. One covers a dial and a handshake at a round trip of 130 ms.
@@ -56,19 +56,16 @@ impl Ushering {
         ))
     }
 
-    /// Borrows the bandwidth for the leg to run.
-    pub fn run(&mut self, lane: Lane) -> Result<(), End> {
-        self.loan = Some(self.relay.reserve(lane, rate(lane))?);
+    /// Borrows the bandwidth for `leg` to run.
+    pub fn run(&mut self, leg: &Arc<Hop>, lane: Lane) -> Result<(), End> {
+        let loan = self.loan.insert(self.relay.reserve(lane, rate(lane))?);
+        loan.pays_for(&self.relay.node.host, leg, |leg| leg.close(End::NoRoom));
         Ok(())
     }
 
     /// Gives back what the leg no longer needs on `lane`.
     pub fn step_down(&self, lane: Lane) {
         self.loan.iter().filter_map(Grant::loan).for_each(|it| it.shrink_to(rate(lane)));
-    }
-
-    pub fn is_revoked(&self) -> bool {
-        self.loan.as_ref().is_some_and(Grant::is_revoked)
     }
 
     /// When a note that has come down by `now` goes on.

@@ -9,6 +9,7 @@ use shelf_circuit::{
 use shelf_net::{
     host::Pool,
     link::frame::{Frame, Kind},
+    roster::House,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -30,7 +31,7 @@ impl Hop {
     fn try_pass_resume(self: &Arc<Self>, relay: &Arc<Relay>, body: &[u8]) -> Result<(), End> {
         let state = &mut *self.state.lock();
         let (usher, request) = body.split_last_chunk::<REQUEST_BYTES>().ok_or(End::Broken)?;
-        state.onward.insert(self.reach(relay, usher)?).send(Kind::Resume, request);
+        state.onward.insert(self.reach(relay, usher, &[House::Guard])?).send(Kind::Resume, request);
         state.is_built = true;
         state.awaits_answer = true;
         state.notes_due = NOTES_DUE_MAX;
