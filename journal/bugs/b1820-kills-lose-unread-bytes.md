@@ -1,4 +1,4 @@
-# B1820: a kill loses the count of unread bytes (open)
+# B1820: a kill loses the count of unread bytes (fixed in part)
 
 **Found by** [a review](b820-hints-and-bills.md), by a model. A server that was killed every 15 s took in 118% of its share. `quota::no_31_days…` had been fitted to pass.
 
@@ -14,7 +14,11 @@
 
 Buffers also grow past 128 KiB. It was not kept. A file would not do either, since what comes after its last write is lost alike.
 
-**Test.** `known_bug_b1820_nor_do_they_if_each_kill_loses_full_buffers`.
+**Fix.** Each start owes 1 MiB of received bytes, for all sockets together. That is two and a half times what a kill was measured to lose. Since B5022 a debt holds up no probe or handshake, so it only slows large reads, for 7 s on the smallest plan.
+
+**Left.** A kill in the middle of a large publish can lose up to 6 MB, and a process that lives for less than those seconds does not pay in full. The plan's margin covers about a thousand such kills a month.
+
+**Test.** `b1820_nor_do_they_if_each_kill_loses_full_buffers`.
 
 ## B772: slow reading in place of a refusal
 

@@ -8,6 +8,7 @@ pub mod gossip;
 pub mod greetings;
 pub mod late_records;
 mod node;
+pub mod plan;
 pub mod read_limit;
 pub mod retirement;
 pub mod savings;

@@ -19,6 +19,7 @@ use shelf_net::{
 use crate::{
     calls::request::Request,
     displaced::Displaced,
+    plan::Plan,
     read_limit::ReadLimit,
     retirement::Retirement,
     savings::{Allowance, PURSE_TIME, Savings},
@@ -80,6 +81,8 @@ pub struct LaneRates {
     pub lent: Gauge,
     /// What links between relays send beyond what their circuits were granted. It may be negative.
     pub padding: Gauge,
+    /// What a monthly plan pays for links beyond those three.
+    pub excess: Gauge,
 }
 
 /// What the volunteer allows. Rates are bytes sent each second, and `None` is no limit.
@@ -87,6 +90,8 @@ pub struct LaneRates {
 pub struct Limits {
     /// Everything together: cover, reads, publishes and repair.
     pub bandwidth: Option<u64>,
+    /// What is billed, if `bandwidth` comes from a monthly plan.
+    pub plan: Option<Plan>,
     /// The line's speed, if `bandwidth` comes from a monthly plan. See [`crate::savings`].
     pub port: Option<u64>,
     pub repair_rate: Option<u64>,
@@ -165,7 +170,8 @@ impl Node {
 
 impl LaneRates {
     pub fn total(&self) -> u64 {
-        (self.allotted.get() + self.lent.get() + self.padding.get()).max(0) as u64
+        let Self { allotted, lent, padding, excess } = self;
+        (allotted.get() + lent.get() + padding.get() + excess.get()).max(0) as u64
     }
 }
 
@@ -265,6 +271,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             bandwidth: None,
+            plan: None,
             port: None,
             repair_rate: None,
             clients_max: 25_000,

@@ -24,7 +24,7 @@ mod windows;
 
 pub use machine::{Machine, Threads, run};
 pub use memory::trim as trim_memory;
-pub use quota::Quota;
+pub use quota::{Quota, Tab};
 pub use reach::{Proxy, ProxyKind, Reach};
 pub use records::RecordsAt;
 use shelf_crypto::fill_random;

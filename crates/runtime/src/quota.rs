@@ -29,6 +29,13 @@ const SAVED_MAX: Duration = HOUR.saturating_mul(6);
 const MARGIN: Duration = HOUR.saturating_mul(16);
 /// Links cannot slow down (R7), so they end when this much has been spent ahead.
 const DEBT_MAX: Duration = Duration::from_secs(60);
+/// However much links owe, small calls have one part in this many of the rate, and so have large
+/// ones. Together that is less than links leave in any house.
+const FLOOR_PARTS: u32 = 24;
+/// Probes and handshakes are no larger, so they never wait behind blocks.
+const SMALL_BYTES: u64 = 2048;
+/// A process begins by paying for this much, which its last run may have received and never read.
+const UNREAD_BYTES: u64 = 1 << 20;
 /// Ethernet, IPv6, and TCP with timestamps.
 const HEADER_BYTES: u64 = 18 + 40 + 32;
 /// The packets of a dial that nobody answers, or of a close.
@@ -45,6 +52,8 @@ pub struct Quota {
     debt_max: Duration,
     /// When all that has been counted so far is paid for.
     paid_at: Mutex<[Instant; 2]>,
+    /// The same for small calls alone and for large ones, at the rate that is theirs in any case.
+    floors: Mutex<[[Instant; 2]; 2]>,
     billed: [Counter; 2],
     links_ended: Counter,
 }
@@ -59,9 +68,9 @@ pub(crate) struct Packets {
 }
 
 /// One socket's account with the [`Quota`].
-pub(super) struct Tab {
+pub struct Tab {
     quota: Arc<Quota>,
-    /// A link never waits. What it moves holds the other sockets back.
+    /// A link never waits. What it moves slows the other sockets.
     pub is_link: bool,
     waits: [Option<Pin<Box<Sleep>>>; 2],
     prepaid: usize,
@@ -76,13 +85,16 @@ impl Quota {
 
     /// Allows so many bytes to be sent, and so many to be received, in any 31 days.
     pub fn monthly(bytes: [u64; 2]) -> Self {
-        Self {
+        let quota = Self {
             rates: bytes.map(|it| Self::rate(it).max(1)),
             debt_max: DEBT_MAX,
             paid_at: Mutex::new([Instant::now(); 2]),
+            floors: Mutex::new([[Instant::now(); 2]; 2]),
             billed: Default::default(),
             links_ended: Counter::default(),
-        }
+        };
+        quota.paid_at.lock()[RECEIVED] += quota.time_for(RECEIVED, UNREAD_BYTES);
+        quota
     }
 
     /// For a server that releases its savings `bytes` ahead. Calls may spend those first, and no
@@ -114,7 +126,7 @@ impl Quota {
         self.rates[SENT]
     }
 
-    pub(super) fn register(&self, registry: &mut Registry) {
+    pub fn register(&self, registry: &mut Registry) {
         let [sent, received] = self.billed.clone();
         registry.register("billed_sent_bytes", "Bytes sent, with packets' headers", sent);
         registry.register("billed_received_bytes", "Bytes received, with headers", received);
@@ -123,7 +135,7 @@ impl Quota {
     }
 
     pub(super) async fn pay_for_dial(&self) {
-        sleep_until(self.charge([ENDS_BYTES; 2])[SENT]).await;
+        sleep_until(self.charge_call([ENDS_BYTES; 2])[SENT]).await;
     }
 
     /// Counts bytes, and says when they are paid for.
@@ -135,6 +147,19 @@ impl Quota {
             self.billed[way].inc_by(bytes[way]);
         }
         *paid_at
+    }
+
+    /// The same for a socket that waits. It need not wait for the debts of links, or a server whose
+    /// neighbours send too much would answer neither stewards nor repair.
+    fn charge_call(&self, bytes: [u64; 2]) -> [Instant; 2] {
+        let (paid_at, now) = (self.charge(bytes), Instant::now());
+        let is_large = bytes.iter().any(|it| *it > SMALL_BYTES);
+        let floor = &mut self.floors.lock()[usize::from(is_large)];
+        for way in [SENT, RECEIVED] {
+            let time = self.time_for(way, bytes[way]) * FLOOR_PARTS;
+            floor[way] = paid_at[way].min(floor[way].max(now) + time);
+        }
+        *floor
     }
 
     fn forget_lapsed(&self, paid_at: &mut [Instant; 2]) {
@@ -150,7 +175,7 @@ impl Quota {
 
 impl Tab {
     /// `None` for a connection within this machine, which no provider counts.
-    pub fn open(quota: &Arc<Quota>, tcp: &TcpStream) -> Option<Box<Self>> {
+    pub(super) fn open(quota: &Arc<Quota>, tcp: &TcpStream) -> Option<Box<Self>> {
         let [near, far] = [tcp.local_addr(), tcp.peer_addr()].map(|it| it.ok().map(|it| it.ip()));
         (near != far).then(|| Box::new(Self::new(quota.clone())))
     }
@@ -171,7 +196,7 @@ impl Tab {
     pub fn poll_write(&mut self, cx: &mut Context<'_>, bytes: usize) -> Poll<io::Result<()>> {
         if self.prepaid == 0 {
             self.prepaid = bytes;
-            self.hold_until(SENT, self.quota.charge([bytes as u64, 0])[SENT])?;
+            self.hold_until(SENT, self.charge([bytes as u64, 0])[SENT])?;
         }
         self.poll_wait(SENT, cx).map(Ok)
     }
@@ -183,7 +208,7 @@ impl Tab {
 
     pub fn wrote(&mut self, bytes: usize) {
         if bytes > self.prepaid {
-            self.quota.charge([(bytes - self.prepaid) as u64, 0]);
+            self.charge([(bytes - self.prepaid) as u64, 0]);
         }
         self.prepaid = self.prepaid.saturating_sub(bytes);
         self.unaudited_bytes += bytes;
@@ -193,22 +218,27 @@ impl Tab {
         self.bytes_read += bytes as u64;
         self.unaudited_bytes += bytes;
         // What is read is also acknowledged.
-        let [sent, received] = self.quota.charge([0, bytes as u64]);
+        let [sent, received] = self.charge([0, bytes as u64]);
         self.hold_until(RECEIVED, sent.max(received))
     }
 
+    /// Counts bytes that were sent and received beside the socket's own, such as headers.
+    pub fn add_overhead(&mut self, bytes: [u64; 2]) {
+        self.charge(bytes);
+    }
+
     /// Now and then, counts the headers and what was sent twice.
-    pub fn audit(&mut self, tcp: &TcpStream) {
+    pub(super) fn audit(&mut self, tcp: &TcpStream) {
         if self.unaudited_bytes >= AUDIT_BYTES || self.audited.0.elapsed() >= AUDIT_TIME {
             self.count_packets(tcp);
         }
     }
 
     /// Counts what is left, and what has come and was not read.
-    pub fn close(&mut self, tcp: &TcpStream) {
+    pub(super) fn close(&mut self, tcp: &TcpStream) {
         self.count_packets(tcp);
         let unread = self.audited.1.received_bytes.saturating_sub(self.bytes_read);
-        self.quota.charge([ENDS_BYTES, ENDS_BYTES + unread]);
+        self.add_overhead([ENDS_BYTES, ENDS_BYTES + unread]);
     }
 
     fn count_packets(&mut self, tcp: &TcpStream) {
@@ -217,8 +247,12 @@ impl Tab {
         let headers =
             |way: usize| u64::from(new.counts[way].wrapping_sub(old.counts[way])) * HEADER_BYTES;
         let resent = new.resent_bytes.saturating_sub(old.resent_bytes);
-        self.quota.charge([headers(SENT) + resent, headers(RECEIVED)]);
+        self.add_overhead([headers(SENT) + resent, headers(RECEIVED)]);
         self.unaudited_bytes = 0;
+    }
+
+    fn charge(&self, bytes: [u64; 2]) -> [Instant; 2] {
+        if self.is_link { self.quota.charge(bytes) } else { self.quota.charge_call(bytes) }
     }
 
     fn hold_until(&mut self, way: usize, paid_at: Instant) -> io::Result<()> {
@@ -303,6 +337,7 @@ mod tests {
     async fn what_is_set_aside_cannot_be_spent_until_it_is_released_and_then_at_once() {
         for way in [SENT, RECEIVED] {
             let quota = Arc::new(Quota::monthly([1000 * LIMIT; 2]));
+            quota.paid_at.lock().fill(Instant::now());
             let times = RefCell::new(Vec::new());
             let hours_worth = (quota.rates[way] * HOUR.as_secs()) as i64;
             let percent_spent = || times.borrow().len() as i64 * PIECE as i64 * 100 / hours_worth;
@@ -318,8 +353,7 @@ mod tests {
 
     /// A kill loses what the system has taken in, and the process has not read.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "B1820:")]
-    async fn known_bug_b1820_nor_do_they_if_each_kill_loses_full_buffers() {
+    async fn b1820_nor_do_they_if_each_kill_loses_full_buffers() {
         const BUFFER_BYTES: usize = 128 << 10;
         let (began, mut received) = (Instant::now(), 0);
         while began.elapsed() < MONTH {
@@ -352,6 +386,25 @@ mod tests {
             sleep(second).await;
             assert!(began.elapsed() <= DEBT_MAX);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn b5022_a_links_debt_holds_up_no_probe_and_stops_no_block() {
+        let (quota, times) = (Arc::new(Quota::monthly([1000 * LIMIT; 2])), RefCell::default());
+        let (rate, second) = (quota.rates[RECEIVED] as usize, Duration::from_secs(1));
+        Tab { is_link: true, ..Tab::new(quota.clone()) }.read(45 * rate).unwrap();
+        let probes = async {
+            let mut tab = Tab::new(quota.clone());
+            for _ in 0..30 {
+                tab.read(200).unwrap();
+                timeout(second / 10, poll_fn(|cx| tab.poll_read(cx))).await.unwrap();
+                sleep(second).await;
+            }
+        };
+        let blocks = join_all((0..20).map(|_| be_greedy(quota.clone(), RECEIVED, &times)));
+        let _ = join(probes, timeout(30 * second, blocks)).await;
+        let pieces = 30 * rate / FLOOR_PARTS as usize / PIECE;
+        assert!((20 + pieces - 1..=20 + pieces).contains(&times.borrow().len()));
     }
 
     #[cfg(target_os = "linux")]

@@ -8,7 +8,7 @@ pub mod usage;
 pub use control::Status;
 pub use server::{Config, Server};
 pub use shelf_feedstore::notices;
-pub use shelf_node::{Limits, Node, bucket, displaced, gossip, savings, spread, version};
+pub use shelf_node::{Limits, Node, bucket, displaced, gossip, plan, savings, spread, version};
 pub use shelf_relay::{courier, depot, relay};
 pub use shelf_steward::{mint, steward};
 pub use shelf_storage::{fitness, holder, repair, spares};

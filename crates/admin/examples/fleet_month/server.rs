@@ -86,14 +86,14 @@ impl Server {
             // That empties the purse of calls.
             let call_bytes = savings.allowance().calls * ADVANCE.as_secs();
             self.call_bytes += call_bytes;
-            self.books.keep_within_savings(&self.node);
+            self.books.keep_within_plan(&self.node);
             savings.settle(&self.node, &mut self.purses, MARK, call_bytes);
             let is_due = has_started || mark.is_multiple_of(MARKS_AN_HOUR);
             if let Some(levels) = self.purses.begin_save(is_due) {
                 self.disk = levels;
                 self.purses.end_save(levels);
             }
-            self.books.keep_within_savings(&self.node);
+            self.books.keep_within_plan(&self.node);
         }
         self.books.plan_mark(&self.node);
     }

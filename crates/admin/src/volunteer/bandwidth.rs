@@ -6,13 +6,12 @@ use serde::{Deserialize, Deserializer};
 use shelf_runtime::Quota;
 use shelf_server::{
     Limits,
+    plan::{PLANNED_PERCENT, Plan, with_headers},
     savings::{ADVANCE, PURSE_TIME, REPAIR_INCOME_PARTS},
 };
 
 use super::amounts::{self, exact_rate, exact_size, parse_rate, parse_size, parse_stored_rate};
 
-/// The part of a month's traffic that the server plans to send. The rest is for packets' headers.
-const PLANNED_PERCENT: u64 = 80;
 const MONTH_SPELLINGS: [&str; 4] = ["/month", "/mo", "permonth", "amonth"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +41,15 @@ impl Bandwidth {
         let [monthly, _] = self.monthly_bytes()?;
         let earning = Quota::MONTH.as_secs() + Quota::MONTH.as_secs() / REPAIR_INCOME_PARTS;
         Some(monthly / 100 * PLANNED_PERCENT / (earning + 2 * PURSE_TIME.as_secs()))
+    }
+
+    /// What its provider counts, if this is a plan.
+    pub(super) fn plan(self) -> Option<Plan> {
+        match self {
+            Self::Rate(_) => None,
+            Self::Monthly(_) => Some(Plan::BothWays),
+            Self::MonthlyOut(_) => Some(Plan::SentOnly),
+        }
     }
 
     /// What bounds the packets of a server with these `limits`.
@@ -82,11 +90,6 @@ impl Bandwidth {
             .map(kind)
             .ok_or(format!("{text:?} is not a clear amount. Write it like \"20TB/month\""))
     }
-}
-
-/// What the plan is charged for so many planned bytes.
-pub(super) fn with_headers(bytes: i64) -> i64 {
-    bytes * 100 / PLANNED_PERCENT as i64
 }
 
 impl FromStr for Bandwidth {

@@ -17,13 +17,12 @@ use shelf_net::{
     rpc::Peers,
 };
 use shelf_runtime::{Reach, RecordsAt, files, logging, process};
-use shelf_server::{Config, Server, gossip, savings::SavingsFile};
+use shelf_server::{Config, Server, gossip, plan::with_headers, savings::SavingsFile};
 use shelf_store::Store;
 use tokio::time::sleep;
 
 use super::{
     Folder, Settings,
-    bandwidth::with_headers,
     folder::{RETIRING, SAVINGS},
     records, resize, upgrade,
 };

@@ -144,7 +144,8 @@ impl Settings {
     pub fn limits(&self) -> Limits {
         let Self { repair_rate, clients_max, cache_bytes, .. } = *self;
         let (bandwidth, port) = (self.steady_rate(), self.offered_port());
-        Limits { bandwidth, port, repair_rate, clients_max, cache_bytes }
+        let plan = self.bandwidth.and_then(Bandwidth::plan);
+        Limits { bandwidth, plan, port, repair_rate, clients_max, cache_bytes }
     }
 
     fn steady_rate(&self) -> Option<u64> {

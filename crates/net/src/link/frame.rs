@@ -51,6 +51,7 @@ pub enum Kind {
     /// Down: a link further along this circuit went silent (1) or came back (0).
     Stalled,
     /// Client to guard: this link is now warm or active. Guard to client: its opening beat begins.
+    /// Between relays: 1 if the sender declines padding for spare circuits, or 0 if it takes it again.
     Mode,
     /// Client to guard: asks for updates. Guard to client: a piece of one.
     Roster,

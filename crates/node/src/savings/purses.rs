@@ -114,7 +114,8 @@ impl Purses {
         self.repair_rate = demand.repair_rate.min(rate_of(self.repair.spendable(), ADVANCE));
         let lanes_with = |savings: u64| {
             // So much could last for a whole visit. As the level falls, so does the rate, smoothly.
-            let burst = rate_of(savings, visit::LENGTH);
+            // Calls may have spent the advance already, and would wait for links that spent it again.
+            let burst = rate_of(savings.saturating_sub(self.advance()), visit::LENGTH);
             let burst = burst.min(rate_of(self.links.spendable(), ADVANCE));
             (lane_income + burst).min(self.limits.at_port().lane_budget(house).unwrap_or(0))
         };

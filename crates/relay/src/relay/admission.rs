@@ -79,11 +79,14 @@ impl Admission {
             refusals: Counter::default(),
             neighbours: Mutex::default(),
         };
-        let Bandwidth { budget, allotted, revocations, spare, .. } = admission.bandwidth.clone();
+        let Bandwidth { budget, allotted, revocations, spare, bill, .. } =
+            admission.bandwidth.clone();
         spare.register(registry);
         let help = "Bytes a second that lanes and visits may have, or 0 for no limit";
         registry.register("lane_budget_bytes", help, budget);
         registry.register("lane_rate_bytes", "Bytes a second promised to lanes", allotted);
+        let help = "Bytes a second that a monthly plan pays for links, beyond their grants";
+        registry.register("lane_overhead_bytes", help, bill.overhead);
         let help = "Links and circuits that gave way to slower lanes";
         registry.register("relay_revocations", help, revocations);
         let help = "Clients and circuits refused for lack of room";

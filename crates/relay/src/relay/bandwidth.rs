@@ -8,7 +8,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -19,9 +22,10 @@ use shelf_net::{
     source::Source,
 };
 use shelf_node::{LaneRates, Node, savings};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
+    bill::Bill,
     rate_limits::{RateLimits, RateRange},
     revocation::Revocation,
     spare::{Loan, Room, Spare},
@@ -32,6 +36,11 @@ use super::{
 const PLANNED_SHARE: f64 = 0.98;
 /// What is not lent to circuits, so that not every new circuit has to take some back.
 const UNLENT_SHARE: f64 = 0.01;
+/// On a plan, clients are shed only once links pass their share by this much of it. Otherwise each
+/// handshake would cost a full server one. Calls bear that much.
+const LEEWAY_SHARE: f64 = 0.03;
+/// No circuit is taken while the overhead alone has this much of the lanes' share.
+const SWAMPED_SHARE: f64 = 0.75;
 /// So few links of visits cannot use up the circuits that are there to spare.
 const CLIENTS_PER_FAST_LINK: usize = 8;
 
@@ -53,6 +62,8 @@ pub struct Bandwidth {
     /// Counts the grants that lanes gave up for slower ones.
     pub revocations: Counter,
     pub spare: Spare,
+    pub(super) bill: Bill,
+    sheds_visits: Arc<AtomicBool>,
     books: Arc<Mutex<Books>>,
 }
 
@@ -120,30 +131,60 @@ impl Bandwidth {
         Some((lane, Grant::Lent(loan)))
     }
 
+    /// Adds to a link's loan, so that it covers the `rate` of its opening beat.
+    pub(super) fn lend_for_opening(&self, node: &Node, link: &Grant, rate: u64) {
+        link.loan().inspect(|it| it.grow_for_opening(self.room_for_links(node), rate));
+        self.spare.take_back(self.left_of(self.limits(node).total));
+    }
+
     /// Has visits step down, if room is short. A guard calls it shortly before each mark.
     pub fn plan_mark(&self, node: &Node) {
         self.spare.plan_mark(self.room_for_links(node));
     }
 
-    /// Has a server with savings give room back as they run down, for as long as its host runs.
-    pub fn follow_savings(&self, node: &Arc<Node>) {
-        if node.savings.is_none() {
+    /// Has a server on a plan give back the room that it cannot pay for, for as long as its host runs.
+    pub fn follow_plan(&self, node: &Arc<Node>) {
+        if node.savings.is_none() && node.limits.plan.is_none() {
             return;
         }
         let (bandwidth, own) = (self.clone(), node.clone());
         node.host.spawn(Pool::Work, async move {
+            let mut settled_at = Instant::now();
             loop {
-                bandwidth.keep_within_savings(&own);
+                let now = Instant::now();
+                let time = now - std::mem::replace(&mut settled_at, now);
+                own.limits
+                    .plan
+                    .iter()
+                    .for_each(|it| bandwidth.bill.settle(*it, &own.lane_rates, time));
+                bandwidth.keep_within_plan(&own);
                 sleep(savings::TICK).await;
             }
         });
     }
 
-    /// Tells the savings what links cost, and gives back the room that they no longer pay for.
-    pub fn keep_within_savings(&self, node: &Node) {
-        let Some(savings) = &node.savings else { return };
-        savings.set_surcharge(self.range(node).surcharge_on(node.lane_rates.total()));
-        self.shrink_to(self.limits(node));
+    /// Tells any savings what links cost, and gives back the room that the plan no longer pays for.
+    pub fn keep_within_plan(&self, node: &Node) {
+        if let Some(savings) = &node.savings {
+            savings.set_surcharge(self.range(node).surcharge_on(node.lane_rates.total()));
+        }
+        let limits = self.gross_limits(node);
+        let leeway = (limits.total as f64 * LEEWAY_SHARE) as u64;
+        self.shrink_to(limits.less(self.bill.on_steady_lanes().saturating_sub(leeway)));
+        let unlent = (self.allotted.get() + self.bill.overhead.get()) as u64;
+        self.sheds_visits.store(unlent > limits.total.saturating_add(leeway), Relaxed);
+    }
+
+    /// Whether every circuit of `lane` must end. With no loan left, the spare ones of visits still
+    /// keep links open, which the plan cannot pay for.
+    pub fn sheds(&self, lane: Lane) -> bool {
+        lane.is_spare() && self.sheds_visits.load(Relaxed)
+    }
+
+    /// Whether links cost a plan most of the lanes' share before any grant.
+    pub fn is_swamped(&self, node: &Node) -> bool {
+        let overhead = self.bill.overhead.get() as f64;
+        overhead > 0.0 && overhead > self.gross_limits(node).total as f64 * SWAMPED_SHARE
     }
 
     /// Ends the weakest and newest allotments, and then loans, until the rest are within `limits`.
@@ -162,17 +203,18 @@ impl Bandwidth {
             (spare * PLANNED_SHARE) as u64
         };
         let limits = self.limits(node);
+        let usual = self.range(node).usual(node.allowance()).less(self.bill.on_steady_lanes());
         Room {
-            planned: planned(self.range(node).usual(node.allowance())).min(self.spare.ceiling()),
+            planned: planned(usual).min(self.spare.ceiling()),
             for_a_rush: planned(limits),
             most: self.left_of(limits.total),
             links: node.limits.clients_max.div_ceil(CLIENTS_PER_FAST_LINK),
         }
     }
 
-    /// What allotments leave of `rate`.
+    /// What allotments and visits' overhead leave of `rate`, for loans.
     fn left_of(&self, rate: u64) -> u64 {
-        rate.saturating_sub(self.allotted.get() as u64)
+        rate.saturating_sub(self.allotted.get() as u64 + self.bill.on_visits())
     }
 
     /// Whether an admitted client of `lane` would be granted `rate` now.
@@ -198,6 +240,11 @@ impl Bandwidth {
     }
 
     fn limits(&self, node: &Node) -> RateLimits {
+        self.gross_limits(node).less(self.bill.on_steady_lanes())
+    }
+
+    /// For grants and their overhead together.
+    fn gross_limits(&self, node: &Node) -> RateLimits {
         let limits = self.range(node).within(node.allowance());
         self.budget.set(limits.total.try_into().unwrap_or(0));
         limits

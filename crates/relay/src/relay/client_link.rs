@@ -27,11 +27,12 @@ use super::{
     Relay,
     admission::Share,
     bandwidth::{Grant, Priority},
+    bill::LinkBill,
     hop::Hop,
     meter::{Intake, Meter},
     port::{End, Port},
     roster_feed::{Piece, RosterFeed},
-    sources::Place,
+    sources::{Place, Shortage},
     spare::{Loan, Notice},
 };
 
@@ -57,6 +58,8 @@ pub struct ClientLink {
     port: Arc<Port>,
     /// A visit has one only behind a bridge. Otherwise its loan is what addresses share.
     place: Option<Place>,
+    /// What that was last told.
+    runs_legs: bool,
     made_at: Instant,
     ticked_at: Instant,
     schedule: Schedule,
@@ -79,6 +82,7 @@ pub struct ClientLink {
     refused: Option<u8>,
     new_phase: Option<Duration>,
     intake: Intake,
+    bill: LinkBill,
     pings: Meter,
     /// `None` until the client has asked for updates.
     roster: Option<RosterFeed>,
@@ -109,6 +113,8 @@ impl ClientLink {
         loan: Grant,
         schedule: Schedule,
     ) -> Self {
+        let opening = schedule.beat(Direction::Down).rate();
+        relay.admission.bandwidth.lend_for_opening(&relay.node, &loan, opening);
         let active = relay.admission.fast_links.take(1).map(|share| (share, vec![loan]));
         Self { active, place, schedule, ..Self::in_mode(Mode::Active, relay, port) }
     }
@@ -120,9 +126,11 @@ impl ClientLink {
         Self {
             broadcast: (cursor, Bytes::new()),
             is_recaps_turn: false,
+            bill: relay.bill_for_link(lane),
             relay,
             port,
             place: None,
+            runs_legs: false,
             made_at: now,
             ticked_at: now,
             schedule: Schedule::new(lane, mode, now),
@@ -163,7 +171,7 @@ impl ClientLink {
             };
             self.active = relay.admission.client(priority).and_then(|place| Some((place, rate()?)));
             if self.active.is_none() {
-                self.make_room();
+                self.make_room(Shortage::Here(0));
                 return self.refuse();
             }
             // Shortly before the client's next tick: answers get the longest to arrive, and the
@@ -238,7 +246,8 @@ impl ClientLink {
             self.legs_step.1 = Some(now + LEGS_STEP_WITHIN);
         }
         self.schedule.step_down(lane);
-        self.loan().inspect(|loan| loan.step_down(lane));
+        // An opening keeps its loan until it is over.
+        self.loan().filter(|_| !self.schedule.is_opening()).inspect(|loan| loan.step_down(lane));
         self.place.iter().for_each(|it| _ = it.set_weight(self.relay.weight(lane, Mode::Active)));
         self.deadline
             .take_if(|(_, most)| most.is_some_and(|it| lane.down_rate() <= it.down_rate()));
@@ -271,9 +280,9 @@ impl ClientLink {
     }
 
     /// Has a far greedier address give way, so that this client's next try finds room.
-    fn make_room(&self) {
+    fn make_room(&self, shortage: Shortage) {
         let place = self.place.iter().filter(|_| !self.port.lane.is_spare());
-        place.for_each(|it| _ = self.relay.entrance.make_room(it.source(), 0));
+        place.for_each(|it| _ = self.relay.entrance.make_room(it.source(), shortage));
     }
 
     fn refuse(&mut self) {
@@ -365,12 +374,16 @@ impl Endpoint for ClientLink {
         let active = self.active.iter().flat_map(|(_, rates)| rates);
         let is_revoked = active.chain(&self.warm_rate).any(Grant::is_revoked);
         if is_revoked || is_over && self.active.is_some() {
-            (self.active, self.warm_rate) = (None, None);
+            (self.active, self.warm_rate, self.opening_rate) = (None, None, None);
             self.refuse();
         }
         let served = if self.active.is_some() { self.port.running() } else { self.port.circuits() };
         if self.port.met_no_room.swap(false, Relaxed) && served == 0 {
-            self.make_room();
+            self.make_room(Shortage::FurtherOn);
+        }
+        let runs_legs = self.port.running() > 0;
+        if std::mem::replace(&mut self.runs_legs, runs_legs) != runs_legs {
+            self.place.iter().for_each(|it| it.set_runs_legs(runs_legs));
         }
         if self.port.running() > self.running_max(now) {
             return Err(LinkError::Violation);
@@ -378,7 +391,11 @@ impl Endpoint for ClientLink {
         if self.refused.is_none() && self.port.queue.lock().outbox.queued_bytes() == 0 {
             self.go_warm(now);
         }
+        let was_opening = self.schedule.is_opening();
         self.schedule.advance(now);
+        if was_opening && !self.schedule.is_opening() {
+            self.loan().inspect(|loan| loan.step_down(self.schedule.lane()));
+        }
         self.opening_rate.take_if(|_| !self.schedule.is_opening());
         if self.awaits_opening && self.refused.is_none() {
             self.open(Mode::Warm, now);
@@ -403,14 +420,20 @@ impl Endpoint for ClientLink {
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
-        let size = self.schedule.beat_down().bytes;
+        let mut size = self.schedule.beat_down().bytes;
+        if self.refused.is_some() && self.port.running() == 0 {
+            // Nothing pays for its padding now, and it has no cells to hide.
+            size = size.min(self.port.queue.lock().outbox.queued_bytes());
+        }
         self.port.queue.lock().release(now, size);
         self.feed_roster(size);
         self.fill_padding(size, now);
         self.port.queue.lock().outbox.fill(batch, size);
+        self.bill.note_batch(batch.len(), 1);
     }
 
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
+        self.bill.note_received(count);
         self.intake.count_bytes(now, count)
     }
 

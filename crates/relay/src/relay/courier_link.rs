@@ -22,6 +22,7 @@ use super::{
     Relay,
     admission::Share,
     bandwidth::{Grant, Priority},
+    bill::LinkBill,
     errands::Errands,
     headroom::Headroom,
     pace::{Load, Pace, Stretch},
@@ -41,6 +42,7 @@ pub struct CourierLink {
     relay: Arc<Relay>,
     lane: Lane,
     pace: Pace,
+    bill: LinkBill,
     /// Until it is over, or a tail runs.
     run_up: Option<RunUp>,
     outbox: Outbox,
@@ -63,8 +65,9 @@ struct CircuitEnd {
 impl CourierLink {
     pub fn new(relay: Arc<Relay>, lane: Lane) -> Self {
         Self {
-            pace: Pace::new(lane, Direction::Down, Stretch::Tail, Headroom::new(&relay.node)),
-            run_up: RunUp::new(lane, Headroom::new(&relay.node)),
+            pace: Pace::new(lane, Direction::Down, Stretch::Tail, Headroom::new(&relay)),
+            bill: relay.bill_for_link(lane),
+            run_up: RunUp::new(lane, Headroom::new(&relay)),
             relay,
             lane,
             outbox: Outbox::default(),
@@ -84,7 +87,7 @@ impl CourierLink {
         match (frame.kind, self.circuits.get_mut(&frame.circuit)) {
             (Kind::Create, None) if relay.node.is_cut_off.load(Relaxed) => return Err(End::Broken),
             (Kind::Create, None) => {
-                let place = relay.admission.circuits.take(1).ok_or(End::NoRoom)?;
+                let place = relay.place_for_circuit(lane).ok_or(End::NoRoom)?;
                 let (tip, reply) = Tip::answer(&relay.node.identity, lane.shape(), frame.body)?;
                 let end = CircuitEnd { tip, errands: None, rate: None, _place: place };
                 self.circuits.insert(frame.circuit, end);
@@ -114,6 +117,7 @@ impl CourierLink {
                 }
                 return Err(End::Broken);
             }
+            (Kind::Mode, None) => self.pace.handle_mode(frame),
             (Kind::Close, _) => self.remove(frame.circuit),
             (_, Some(_)) => return Err(End::Broken),
             // It crossed a `Close` on the way.
@@ -168,10 +172,11 @@ impl Endpoint for CourierLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
-        if self.relay.node.is_cut_off.load(Relaxed) {
+        let no_room = self.relay.admission.bandwidth.sheds(self.lane);
+        if no_room || self.relay.node.is_cut_off.load(Relaxed) {
             self.due_order.clear();
             for circuit in std::mem::take(&mut self.circuits).into_keys() {
-                self.outbox.push(Kind::Close, circuit, &[&[0]]);
+                self.outbox.push(Kind::Close, circuit, &[&[no_room.into()]]);
             }
         }
         while let Some((_, circuit)) = self.starting.pop_front_if(|(by, _)| *by <= now) {
@@ -207,6 +212,12 @@ impl Endpoint for CourierLink {
         let awaits_tail = !self.circuits.is_empty() && self.outbox.is_empty();
         self.pace.fill(&mut self.outbox, batch);
         self.run_up.take_if(|it| awaits_tail && !it.pad(batch));
+        self.bill.note_batch(batch.len(), self.pace.arrivals_from_middle());
+    }
+
+    fn handle_bytes(&mut self, _now: Instant, count: usize) -> Result<(), LinkError> {
+        self.bill.note_received(count);
+        Ok(())
     }
 
     fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {

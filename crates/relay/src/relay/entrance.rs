@@ -27,7 +27,7 @@ use super::{
     meter::Meter,
     port::Port,
     read_first_byte,
-    sources::{Sources, WHOLE},
+    sources::{Shortage, Sources, WHOLE},
 };
 
 /// About 20 ms of one core.
@@ -63,8 +63,8 @@ impl Entrance {
     }
 
     /// Has a far greedier source give way to `source`, and says whether one did.
-    pub fn make_room(&self, source: Source, weight: u64) -> bool {
-        let ended = self.sources.make_room(source, weight);
+    pub fn make_room(&self, source: Source, shortage: Shortage) -> bool {
+        let ended = self.sources.make_room(source, shortage);
         self.displaced.inc_by(ended);
         ended > 0
     }
@@ -202,7 +202,7 @@ impl Relay {
         entry::demand_work(&node.host, stream, entrance.puzzle_bits()).await?;
         entrance.solutions.lock().charge(Instant::now(), SOLUTION_INTERVAL);
         for _ in 0..ROOM_TRIES {
-            if fits_active() || !entrance.make_room(source, active) {
+            if fits_active() || !entrance.make_room(source, Shortage::Here(active)) {
                 break;
             }
             sleep(ROOM_WAIT).await;

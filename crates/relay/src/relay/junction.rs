@@ -209,7 +209,7 @@ impl Junction {
     }
 
     /// Ends the leg and all of its tails at once.
-    fn give_up_room(&self) {
+    pub fn give_up_room(&self) {
         self.with(Instant::now(), |state, time| {
             state.end_leg(time, End::NoRoom);
             state.anchor.abort();

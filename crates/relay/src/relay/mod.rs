@@ -3,6 +3,7 @@
 mod admission;
 mod backlog;
 mod bandwidth;
+mod bill;
 mod client_link;
 mod courier_link;
 mod entrance;
@@ -47,7 +48,8 @@ use tokio::{
 };
 
 use self::{
-    admission::Admission,
+    admission::{Admission, Share},
+    bill::LinkBill,
     courier_link::CourierLink,
     entrance::Entrance,
     junction::Clock,
@@ -97,7 +99,7 @@ impl Relay {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let admission = Admission::new(&node, registry);
-        admission.bandwidth.follow_savings(&node);
+        admission.bandwidth.follow_plan(&node);
         Arc::new(Self {
             clock: Clock::start(&node.host),
             tethers: Tethers::default(),
@@ -158,6 +160,16 @@ impl Relay {
         grant.ok_or(End::NoRoom)
     }
 
+    /// A place for one more circuit. Even a spare one keeps links open, which a plan pays for.
+    fn place_for_circuit(&self, lane: Lane) -> Option<Share> {
+        let Admission { bandwidth, circuits, .. } = &self.admission;
+        circuits.take(1).filter(|_| !bandwidth.sheds(lane) && !bandwidth.is_swamped(&self.node))
+    }
+
+    fn bill_for_link(&self, lane: Lane) -> LinkBill {
+        self.admission.bandwidth.bill.for_link(self.node.limits.plan, lane)
+    }
+
     fn has_room(&self, lane: Lane, rate: u64) -> bool {
         self.admission.bandwidth.has_room(&self.node, lane, rate)
     }
@@ -199,7 +211,7 @@ impl Relay {
         if let Ok(Ok(stream)) = timeout(DIAL_TIMEOUT, dial).await {
             let _counted = self.outreach.count_link();
             let stretch = if is_guard { Stretch::Leg } else { Stretch::Tail };
-            let mut end = RelayLink::outbound(&self.node, port.clone(), stretch);
+            let mut end = RelayLink::outbound(&self, port.clone(), stretch);
             has_failed =
                 matches!(link::run(stream, &mut end, &port.waker).await, LinkError::Silent);
         }

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use shelf_net::{
     lane::{Direction, Lane},
-    link::{HEARTBEAT, LinkError, Outbox, frame, schedule::Beat},
+    link::{
+        HEARTBEAT, LinkError, Outbox,
+        frame::{self, Frame, Kind, NO_CIRCUIT},
+        schedule::Beat,
+    },
 };
 use tokio::time::Instant;
 
@@ -28,9 +32,12 @@ const STEP_BITS: u32 = 7;
 /// Room beyond the running circuits, so that queues drain: four hundredths of each, up to this many.
 /// A busier link has two for each, as a client's link has.
 const SLACK_HUNDREDTHS: usize = 50;
-/// A `pocket` link has room for this many more circuits than it runs, if the server's bandwidth
-/// allows. Without them, a cell could wait most of the lane's long tick at each hop.
+/// A `pocket` link has room for this many more circuits than it runs, if both ends can afford
+/// them. Without them, a cell could wait most of the lane's long tick at each hop.
 const POCKET_SPARE_CIRCUITS: usize = 6;
+/// What they cost a plan at either end, with headers. The way down costs more than the way up.
+const SPARE_CIRCUITS_RATE: u64 =
+    POCKET_SPARE_CIRCUITS as u64 * Lane::Pocket.relay_rate(Direction::Down);
 /// One more reader's cell in each batch going up. Where a link has few circuits, cells that arrive
 /// together would otherwise queue for most of a tick.
 const UP_SLACK_BYTES: usize = 160;
@@ -86,6 +93,11 @@ pub struct Pace {
     /// Set until the batch that was hurried has gone, so that a blocked link does not spin.
     hurried: bool,
     spare_circuits: usize,
+    /// Whether this end declines spare circuits, and whether the other last heard that it does.
+    declines: bool,
+    has_declined: bool,
+    /// Whether the other end declines them.
+    is_declined: bool,
     headroom: Headroom,
 }
 
@@ -105,6 +117,9 @@ impl Pace {
             stops_at_once: lane.is_spare() && stretch == Stretch::Tail,
             hurried: false,
             spare_circuits: 0,
+            declines: false,
+            has_declined: false,
+            is_declined: false,
             headroom,
         };
         pace.book(Load::default());
@@ -148,7 +163,7 @@ impl Pace {
     }
 
     /// Books what the link sends beyond the grants of its `running` circuits. It gives up its spare
-    /// circuits while they do not fit.
+    /// circuits while they do not fit at either end.
     fn book(&mut self, running: Load) {
         let rate = match self.period == self.lane.tick() {
             true => self.lane.relay_rate(self.direction),
@@ -159,12 +174,28 @@ impl Pace {
             let tick = pace.interval_for(pace.circuits().max(1));
             Beat { tick, bytes: pace.room_in(tick) }.rate() as i64 - granted as i64
         };
-        let is_slow = self.period == Lane::Pocket.tick();
-        self.spare_circuits = if is_slow { POCKET_SPARE_CIRCUITS } else { 0 };
-        if self.spare_circuits > 0 && !self.headroom.fits(beyond(self)) {
-            self.spare_circuits = 0;
+        self.spare_circuits = 0;
+        let (bare, mut spare) = (beyond(self), 0);
+        if self.lane == Lane::Pocket {
+            let is_slow = self.period == self.lane.tick();
+            let is_on_a_plan = self.headroom.is_on_a_plan();
+            self.spare_circuits = if is_slow { POCKET_SPARE_CIRCUITS } else { 0 };
+            spare = if is_on_a_plan { SPARE_CIRCUITS_RATE as i64 } else { beyond(self) - bare };
+            let fits = self.headroom.fits(bare + spare);
+            self.declines = is_on_a_plan && !fits;
+            if !fits || self.is_declined {
+                (self.spare_circuits, spare) = (0, 0);
+            }
         }
-        self.headroom.book(if self.is_idle() { 0 } else { beyond(self) });
+        match self.is_idle() {
+            true => self.headroom.book(0, 0),
+            false => self.headroom.book(bare + spare, spare),
+        }
+    }
+
+    /// Takes the other end's word on spare circuits.
+    pub fn handle_mode(&mut self, frame: Frame<'_>) {
+        self.is_declined = frame.flag();
     }
 
     /// An idle link sends handshakes and notices at once, since it has no rhythm to protect.
@@ -184,9 +215,22 @@ impl Pace {
         self.interval_for(1)
     }
 
-    /// One cell's share of the lane's tick: faster would only cut cells in pieces.
+    /// For a courier: how many of its middle's batches come between two of its own.
+    pub fn arrivals_from_middle(&self) -> usize {
+        if self.is_idle() {
+            return 1;
+        }
+        let theirs = self.share_of(self.lane.shape().slot(), self.circuits());
+        (self.interval().div_duration_f32(theirs).round() as usize).max(1)
+    }
+
     fn interval_for(&self, circuits: usize) -> Duration {
-        let share = self.period / (circuits + self.spare_circuits) as u32;
+        self.share_of(self.period, circuits + self.spare_circuits)
+    }
+
+    /// One cell's share of `period`: faster would only cut cells in pieces.
+    fn share_of(&self, period: Duration, circuits: usize) -> Duration {
+        let share = period / circuits as u32;
         let least = if self.lane.is_spare() { VISITS_TICK_MIN } else { HEARTBEAT };
         share.max(least).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
     }
@@ -214,6 +258,9 @@ impl Pace {
     pub fn fill(&mut self, outbox: &mut Outbox, batch: &mut Vec<u8>) {
         self.hurried = false;
         self.batches += 1;
+        if std::mem::replace(&mut self.has_declined, self.declines) != self.declines {
+            outbox.push(Kind::Mode, NO_CIRCUIT, &[&[self.declines.into()]]);
+        }
         // An idle link has no cells to hide, and only its downward silence is reported quickly.
         let keep_alive =
             self.direction == Direction::Down || self.batches.is_multiple_of(IDLE_UP_EVERY);

@@ -129,7 +129,7 @@ impl Port {
     /// Finds a place for a circuit that the other end has begun, or refuses it.
     pub fn accept(self: &Arc<Self>, relay: &Relay, circuit: CircuitId) -> Option<(Outlet, Share)> {
         let outlet = self.outlet_for_new(circuit)?;
-        let place = relay.admission.circuits.take(1);
+        let place = relay.place_for_circuit(self.lane);
         if place.is_none() {
             relay.admission.refusals.inc();
             outlet.close(End::NoRoom);
@@ -235,6 +235,14 @@ impl Passage {
             Self::Hop(hop) => hop.report_stall(stalled),
             Self::Tail(junction, tail) => junction.report_stall(*tail, stalled),
             Self::Leg(_) => {}
+        }
+    }
+
+    /// Ends it for lack of room, on the link that it came by.
+    pub fn shed(&self) {
+        match self {
+            Self::Hop(hop) => hop.close(End::NoRoom),
+            Self::Leg(junction) | Self::Tail(junction, _) => junction.give_up_room(),
         }
     }
 

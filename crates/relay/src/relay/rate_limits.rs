@@ -89,6 +89,21 @@ impl RateLimits {
         if is_fast { self.fast_total } else { self.total }
     }
 
+    /// What is left for grants beside `overhead`. The other houses are taken to have as much.
+    pub fn less(self, overhead: u64) -> Self {
+        let left = |rate: u64| {
+            let part = u128::from(rate) * u128::from(overhead) / u128::from(self.total.max(1));
+            rate.saturating_sub(part.try_into().unwrap_or(u64::MAX))
+        };
+        Self {
+            total: left(self.total),
+            newcomers: left(self.newcomers),
+            fast_total: left(self.fast_total),
+            fast_newcomers: left(self.fast_newcomers),
+            ..self
+        }
+    }
+
     pub fn new(total: u64, newcomers: u64, onward: u64, ushering: f64) -> Self {
         let fast_newcomers = (newcomers as f64 * FAST_SHARE) as u64;
         Self { total, newcomers, fast_total: total, fast_newcomers, onward, ushering }

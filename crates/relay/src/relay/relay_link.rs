@@ -10,11 +10,11 @@ use shelf_net::{
     },
     roster::House,
 };
-use shelf_node::Node;
 use tokio::time::Instant;
 
 use super::{
     Relay,
+    bill::LinkBill,
     headroom::Headroom,
     hop::Hop,
     junction::Junction,
@@ -32,6 +32,7 @@ pub struct RelayLink {
     inbound: Option<Arc<Relay>>,
     port: Arc<Port>,
     pace: Pace,
+    bill: LinkBill,
     /// Where a link that starts to carry cells puts its tick, so as to catch the first of them.
     phase: Duration,
     stalled: bool,
@@ -40,18 +41,19 @@ pub struct RelayLink {
 
 impl RelayLink {
     pub fn inbound(relay: Arc<Relay>, port: Arc<Port>) -> Self {
-        let pace = Pace::new(port.lane, Direction::Down, Stretch::Leg, Headroom::new(&relay.node));
-        Self { inbound: Some(relay), phase: pace.lone_interval() * 6 / 10, ..Self::new(port, pace) }
+        let pace = Pace::new(port.lane, Direction::Down, Stretch::Leg, Headroom::new(&relay));
+        let phase = pace.lone_interval() * 6 / 10;
+        Self { inbound: Some(relay.clone()), phase, ..Self::new(&relay, port, pace) }
     }
 
-    pub fn outbound(node: &Node, port: Arc<Port>, stretch: Stretch) -> Self {
-        let pace = Pace::new(port.lane, Direction::Up, stretch, Headroom::new(node));
-        Self::new(port, pace)
+    pub fn outbound(relay: &Relay, port: Arc<Port>, stretch: Stretch) -> Self {
+        let pace = Pace::new(port.lane, Direction::Up, stretch, Headroom::new(relay));
+        Self::new(relay, port, pace)
     }
 
-    fn new(port: Arc<Port>, pace: Pace) -> Self {
-        let phase = pace.lone_interval() / 20;
-        Self { inbound: None, port, pace, phase, stalled: false, used_at: Instant::now() }
+    fn new(relay: &Relay, port: Arc<Port>, pace: Pace) -> Self {
+        let (phase, bill) = (pace.lone_interval() / 20, relay.bill_for_link(port.lane));
+        Self { inbound: None, port, pace, bill, phase, stalled: false, used_at: Instant::now() }
     }
 }
 
@@ -78,7 +80,10 @@ impl Endpoint for RelayLink {
         self.port.queue.lock().handle_tick()?;
         let load = self.port.load(self.pace.direction());
         self.pace.handle_tick(now, silence, load, &self.port.queue.lock().outbox)?;
-        if self.inbound.is_some() {
+        if let Some(relay) = &self.inbound {
+            if relay.admission.bandwidth.sheds(self.port.lane) {
+                self.port.passages().iter().for_each(Passage::shed);
+            }
             return Ok(());
         }
         if self.stalled != (silence >= STALLED_AFTER) {
@@ -97,6 +102,12 @@ impl Endpoint for RelayLink {
         let mut queue = self.port.queue.lock();
         queue.release(now, self.pace.cell_room());
         self.pace.fill(&mut queue.outbox, batch);
+        self.bill.note_batch(batch.len(), 1);
+    }
+
+    fn handle_bytes(&mut self, _now: Instant, count: usize) -> Result<(), LinkError> {
+        self.bill.note_received(count);
+        Ok(())
     }
 
     fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
@@ -105,6 +116,7 @@ impl Endpoint for RelayLink {
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
         match (&self.inbound, self.port.passage(frame.circuit)) {
+            (_, None) if frame.kind == Kind::Mode => self.pace.handle_mode(frame),
             (Some(relay), _) if frame.kind == Kind::Create => match relay.house() {
                 Some(House::Guard) => Hop::usher(relay, &self.port, frame),
                 _ => Junction::create(relay, &self.port, frame),

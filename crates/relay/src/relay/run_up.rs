@@ -49,7 +49,7 @@ impl RunUp {
         let goes_on = self.batches_left > 0 && self.headroom.fits(rate);
         if goes_on {
             self.batches_left -= 1;
-            self.headroom.book(rate);
+            self.headroom.book(rate, 0);
             batch.resize(self.beat.bytes, 0);
         }
         goes_on

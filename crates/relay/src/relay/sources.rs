@@ -15,6 +15,8 @@ pub const WHOLE: u64 = 1 << 40;
 /// A source that holds no more than this never loses a link. It is about 300 readers at a guard
 /// of the usual size, which is room for a Tor exit or a campus.
 const SAFE_SHARE: u64 = WHOLE / 8;
+/// A source that holds more than this of a guard that others use too is dominant.
+const DOMINANT_SHARE: u64 = WHOLE / 2;
 /// A source gives way only to one that would still hold under half as much.
 const RATIO: u64 = 2;
 /// It then loses this part of what it holds, so that the next newcomers find room at once.
@@ -34,10 +36,26 @@ struct Table {
 #[derive(Default)]
 struct Holding {
     weight: u64,
-    /// By age. Dropping a sender ends its link.
-    links: BTreeMap<u64, (u64, oneshot::Sender<()>)>,
+    /// By age.
+    links: BTreeMap<u64, Link>,
     /// The most that it may hold, and until when.
     cap: Option<(u64, Instant)>,
+}
+
+struct Link {
+    weight: u64,
+    runs_legs: bool,
+    /// Dropping it ends the link.
+    _ender: oneshot::Sender<()>,
+}
+
+/// What a client finds no room in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shortage {
+    /// The guard, where any link that ends frees some. The client's own would add this weight.
+    Here(u64),
+    /// Middles or couriers, where only a link that runs legs does.
+    FurtherOn,
 }
 
 /// One link's entry, which is removed on drop.
@@ -66,13 +84,22 @@ impl Sources {
     }
 
     /// Has the greediest source give way to `source`, and returns how many links that ended.
-    pub fn make_room(&self, source: Source, weight: u64) -> u64 {
+    pub fn make_room(&self, source: Source, shortage: Shortage) -> u64 {
         let mut table = self.0.lock();
-        let Some((holding, floor)) = table.greediest(source, weight) else { return 0 };
+        let giver = match shortage {
+            Shortage::Here(weight) => table.greediest(source, weight),
+            // It may be shutting out the newcomers of other guards, where it holds too little to give way.
+            Shortage::FurtherOn if table.is_dominant(source) => {
+                table.holdings.get_mut(&source).map(|it| (it, DOMINANT_SHARE))
+            }
+            Shortage::FurtherOn => table.greediest(source, 0),
+        };
+        let Some((holding, floor)) = giver else { return 0 };
         let (target, mut ended) = (floor.max(holding.weight - holding.weight / CUT), 0);
-        // Its oldest link stays, however heavy, so that a lone fast client is not displaced.
-        while holding.weight > target && holding.links.len() > 1 {
-            holding.weight -= holding.links.pop_last().map_or(0, |(_, (weight, _))| weight);
+        while holding.weight > target
+            && let Some(serial) = holding.next_to_go(shortage)
+        {
+            holding.weight -= holding.links.remove(&serial).map_or(0, |it| it.weight);
             ended += 1;
         }
         holding.cap = Some((holding.weight, Instant::now() + CAPPED_FOR));
@@ -86,12 +113,17 @@ impl Sources {
         let serial = table.serials;
         let holding = table.holdings.entry(source).or_default();
         holding.weight += weight;
-        holding.links.insert(serial, (weight, ender));
+        holding.links.insert(serial, Link { weight, runs_legs: false, _ender: ender });
         (Place { sources: self.clone(), source, serial }, ended)
     }
 }
 
 impl Table {
+    fn is_dominant(&self, source: Source) -> bool {
+        let own = self.holdings.get(&source);
+        self.holdings.len() > 1 && own.is_some_and(|it| it.weight > DOMINANT_SHARE)
+    }
+
     fn is_capped(&self, source: Source, weight: u64) -> bool {
         let own = self.holdings.get(&source);
         let fills_bridge = |bridge: Bridge| {
@@ -115,6 +147,14 @@ impl Table {
 }
 
 impl Holding {
+    /// Its newest link that frees any room. Its oldest stays, however heavy, so that a lone fast
+    /// client is not displaced.
+    fn next_to_go(&self, shortage: Shortage) -> Option<u64> {
+        let frees_room = |link: &Link| link.runs_legs || shortage != Shortage::FurtherOn;
+        let (serial, _) = self.links.iter().rfind(|(_, link)| frees_room(link))?;
+        self.links.range(..serial).next().map(|_| *serial)
+    }
+
     fn is_capped(&self, weight: u64) -> bool {
         self.cap.is_some_and(|(cap, until)| self.weight + weight > cap && Instant::now() < until)
     }
@@ -127,22 +167,29 @@ impl Place {
 
     /// Whether its source holds over half of a guard that others use too.
     pub fn is_dominant(&self) -> bool {
-        let holdings = &self.sources.0.lock().holdings;
-        holdings.len() > 1 && holdings.get(&self.source).is_some_and(|it| it.weight > WHOLE / 2)
+        self.sources.0.lock().is_dominant(self.source)
     }
 
     /// Changes the link's weight, unless that would take its source past a cap.
     pub fn set_weight(&self, weight: u64) -> bool {
         let mut table = self.sources.0.lock();
         let link = table.holdings.get(&self.source).and_then(|it| it.links.get(&self.serial));
-        let Some(&(old, _)) = link else { return false };
+        let Some(old) = link.map(|it| it.weight) else { return false };
         if weight > old && table.is_capped(self.source, weight - old) {
             return false;
         }
         let holding = table.holdings.entry(self.source).or_default();
         holding.weight = holding.weight - old + weight;
-        holding.links.entry(self.serial).and_modify(|link| link.0 = weight);
+        holding.links.entry(self.serial).and_modify(|link| link.weight = weight);
         true
+    }
+
+    pub fn set_runs_legs(&self, runs_legs: bool) {
+        let mut table = self.sources.0.lock();
+        let holding = table.holdings.get_mut(&self.source);
+        if let Some(link) = holding.and_then(|it| it.links.get_mut(&self.serial)) {
+            link.runs_legs = runs_legs;
+        }
     }
 }
 
@@ -150,7 +197,7 @@ impl Drop for Place {
     fn drop(&mut self) {
         let mut table = self.sources.0.lock();
         let Some(holding) = table.holdings.get_mut(&self.source) else { return };
-        holding.weight -= holding.links.remove(&self.serial).map_or(0, |(weight, _)| weight);
+        holding.weight -= holding.links.remove(&self.serial).map_or(0, |it| it.weight);
         if holding.links.is_empty() {
             table.holdings.remove(&self.source);
         }
@@ -177,8 +224,8 @@ mod tests {
     async fn the_greediest_loses_its_newest_links_and_cannot_take_the_room_back_at_once() {
         let sources = Arc::new(Sources::default());
         let (mut modest, mut greedy) = (fill(&sources, 1, 16), fill(&sources, 2, 48));
-        assert_eq!(sources.make_room(source(2), LINK), 0);
-        assert_eq!(sources.make_room(source(3), LINK), 6);
+        assert_eq!(sources.make_room(source(2), Shortage::Here(LINK)), 0);
+        assert_eq!(sources.make_room(source(3), Shortage::Here(LINK)), 6);
         let is_open = |link: &mut (Place, oneshot::Receiver<()>)| {
             link.1.try_recv() == Err(oneshot::error::TryRecvError::Empty)
         };
@@ -190,6 +237,28 @@ mod tests {
         assert!(!sources.is_capped(source(2), LINK));
         drop((modest, greedy));
         assert!(sources.0.lock().holdings.is_empty());
+    }
+
+    #[tokio::test]
+    async fn b5260_only_links_that_run_legs_give_way_for_room_further_on() {
+        let sources = Arc::new(Sources::default());
+        let mut greedy = fill(&sources, 1, 16);
+        greedy[..8].iter().for_each(|(place, _)| place.set_runs_legs(true));
+        assert_eq!(sources.make_room(source(2), Shortage::FurtherOn), 2);
+        let has_ended =
+            |at: &usize| greedy[*at].1.try_recv() == Err(oneshot::error::TryRecvError::Closed);
+        assert_eq!(Vec::from_iter((0..16).filter(has_ended)), [6, 7]);
+    }
+
+    #[tokio::test]
+    async fn b5260_a_dominant_source_that_finds_middles_full_gives_way_down_to_half_the_guard() {
+        let sources = Arc::new(Sources::default());
+        let greedy = fill(&sources, 1, 60);
+        greedy.iter().for_each(|(place, _)| place.set_runs_legs(true));
+        let refuse = |_| sources.make_room(source(1), Shortage::FurtherOn);
+        assert_eq!((0..20).map(refuse).sum::<u64>(), 0, "nobody else is here");
+        let _modest = fill(&sources, 2, 1);
+        assert_eq!((0..20).map(refuse).sum::<u64>(), 60 - 32);
     }
 
     #[tokio::test]
@@ -210,7 +279,8 @@ mod tests {
     async fn no_number_of_newcomers_takes_a_source_below_its_safe_share() {
         let sources = Arc::new(Sources::default());
         let _links = (fill(&sources, 1, 30), sources.add(source(2), WHOLE / 2));
-        let ended: u64 = (3..200).map(|number| sources.make_room(source(number), LINK)).sum();
+        let ended: u64 =
+            (3..200).map(|number| sources.make_room(source(number), Shortage::Here(LINK))).sum();
         assert_eq!(ended, 30 - 8);
     }
 }

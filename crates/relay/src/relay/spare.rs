@@ -362,6 +362,21 @@ impl Loan {
         strain.note_tick(now, planned, taken, || links.values().map(|it| rate(it.lane)).sum());
     }
 
+    /// Has it cover a link that sends at `opening` for now, as far as the room goes. Others give
+    /// way as they would for a new link. [`Self::step_down`] gives the addition back.
+    pub(super) fn grow_for_opening(&self, room: Room, opening: u64) {
+        let (spare, books) = (&self.spare, &mut *self.spare.books.lock());
+        let Some((lent, _)) = books.loans.get_mut(&self.key) else { return };
+        let added = opening.min(room.most).saturating_sub(*lent);
+        *lent += added;
+        spare.lent.inc_by(added as i64);
+        while books.links_rate() > room.most
+            && let Some(first) = books.first_link(&books.greedy(room))
+        {
+            spare.revoke(books, first);
+        }
+    }
+
     /// Gives back all but `rate`.
     pub fn shrink_to(&self, rate: u64) {
         if let Some((lent, _)) = self.spare.books.lock().loans.get_mut(&self.key) {

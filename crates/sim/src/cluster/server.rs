@@ -1,10 +1,11 @@
 //! One server of a cluster: its machine, its disk and the program on them.
 
-use std::{ops::Deref, sync::Arc};
+use std::{ops::Deref, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
 use rand::{SeedableRng, rngs::StdRng};
 use shelf_format::{CheckedBlock, StripeName};
 use shelf_net::{
@@ -15,12 +16,14 @@ use shelf_net::{
     roster::{Directory, Member},
     rpc::Router,
 };
+use shelf_runtime::Quota;
 use shelf_server::{
     Config, Limits, Node, Server, Status,
     courier::Courier,
     gossip,
+    plan::{Plan, with_headers},
     relay::Answers,
-    savings::{Levels, SavingsFile},
+    savings::{ADVANCE, Levels, REPAIR_INCOME_PARTS, SavingsFile},
 };
 use shelf_store::{Disk, Records, Store, StoreError, StoreKey, disk_bytes_for};
 
@@ -231,7 +234,9 @@ impl SimServer {
         self.restart_as(disk, |host, config| {
             let wrap =
                 |honest| Arc::new(Turncoat { seals, honest, lie, onlooker }) as Arc<dyn Answers>;
-            Some(Server::start_answering(host, config, Default::default(), wrap))
+            let mut registry = Registry::default();
+            self.machine.quota().inspect(|it| it.register(&mut registry));
+            Some(Server::start_answering(host, config, registry, wrap))
         });
     }
 
@@ -282,9 +287,12 @@ impl SimServer {
             store: store.clone(),
             limits: *self.limits.lock(),
         };
+        let quota = quota_for(&config.limits).map(Arc::new);
+        self.machine.set_quota(quota.clone());
         let server = program(host, config);
         if let Some(server) = &server {
-            server.keep_savings(SavingsFile::open(self.savings_file.clone()), |_| {});
+            let release = move |bytes| quota.iter().for_each(|it| it.release(with_headers(bytes)));
+            server.keep_savings(SavingsFile::open(self.savings_file.clone()), release);
         }
         *self.state.lock() = State { directory, store, server, has_run: true };
     }
@@ -357,6 +365,17 @@ impl SimServer {
         // Rot in both headers and the table leaves nothing to find.
         let _ = shelf_store::scan(&*self.disk, &self.store_key(), visit);
     }
+}
+
+/// The count of packets for the smallest plan that gives these `limits`, if they are a plan's.
+fn quota_for(limits: &Limits) -> Option<Quota> {
+    let (plan, steady) = limits.plan.zip(limits.bandwidth)?;
+    let for_repair = limits.port.map_or(0, |_| steady / REPAIR_INCOME_PARTS);
+    let billed = |rate: u64, time: Duration| with_headers(rate as i64) as u64 * time.as_secs();
+    let sent = billed(steady + for_repair, Quota::MONTH);
+    let quota = Quota::monthly([sent, if plan == Plan::BothWays { sent } else { u64::MAX }]);
+    let port = limits.port.and(limits.at_port().bandwidth).unwrap_or(0);
+    Some(quota.with_advance(billed(2 * port, ADVANCE)))
 }
 
 fn format(disk: &Arc<SimDisk>, identity: &Identity, host: &Host) -> Arc<Store> {

@@ -17,12 +17,18 @@ use shelf_net::{
     host::{Accepted, Host, Platform, Pool, Stream},
     identity::{Contact, ServerId},
 };
+use shelf_runtime::Quota;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
 
-use super::{World, network::Dialled, scheduler::Life, stream::SimStream};
+use super::{
+    World,
+    network::{Dialled, End},
+    scheduler::Life,
+    stream::SimStream,
+};
 
 /// The longest that a blocking job takes, unless a test says otherwise.
 pub const JOB_TIME_USUAL: Duration = Duration::from_millis(3);
@@ -70,6 +76,7 @@ struct Quirks {
     job_hold: Duration,
     /// When the last job gives the processor back.
     busy_until: Instant,
+    quota: Option<Arc<Quota>>,
 }
 
 /// One life of a machine. After a kill it can start no task and make no connection.
@@ -95,6 +102,7 @@ impl Machine {
             job_time_max,
             job_hold: Duration::ZERO,
             busy_until: Instant::now(),
+            quota: None,
         });
         Self(Arc::new(Hardware {
             world,
@@ -216,6 +224,15 @@ impl Machine {
         self.0.is_disk_hung.send_replace(is_hung);
     }
 
+    /// Holds the connections that it makes and takes from now on to a month's traffic.
+    pub fn set_quota(&self, quota: Option<Arc<Quota>>) {
+        self.0.quirks.lock().quota = quota;
+    }
+
+    pub fn quota(&self) -> Option<Arc<Quota>> {
+        self.0.quirks.lock().quota.clone()
+    }
+
     fn set_power(&self, power: Power) {
         self.0.world.0.network.lock().set_power(self.id(), power);
     }
@@ -224,6 +241,10 @@ impl Machine {
 impl Running {
     fn world(&self) -> &World {
         &self.machine.0.world
+    }
+
+    fn stream(&self, end: End) -> Box<dyn Stream> {
+        SimStream::boxed(self.world().clone(), end, self.machine.quota())
     }
 
     /// Runs `task` only while no job has the processor.
@@ -254,7 +275,7 @@ impl Running {
             sleep(handshake).await;
             let dialled = network.lock().dial(from, self.life, target, to.id);
             match dialled {
-                Dialled::Open(end) => return Ok(SimStream::boxed(self.world().clone(), end)),
+                Dialled::Open(end) => return Ok(self.stream(end)),
                 Dialled::Failed(kind) => return Err(kind.into()),
                 Dialled::Silence => sleep(DIAL_REPEAT).await,
             }
@@ -299,12 +320,12 @@ impl Platform for Running {
     }
 
     fn accept(&self) -> BoxFuture<'static, io::Result<Accepted>> {
-        let (world, machine, life) = (self.world().clone(), self.machine.id(), self.life);
+        let (this, machine, life) = (self.clone(), self.machine.id(), self.life);
         poll_fn(move |context| {
-            let arrived = world.0.network.lock().poll_accept(machine, life, context);
+            let arrived = this.world().0.network.lock().poll_accept(machine, life, context);
             arrived.map(|(end, peer, from)| {
                 let source = IpAddr::from(address_of(from)).into();
-                Ok(Accepted { stream: SimStream::boxed(world.clone(), end), peer, source })
+                Ok(Accepted { stream: this.stream(end), peer, source })
             })
         })
         .boxed()

@@ -1,5 +1,6 @@
 //! Machines, a network and disks, on a clock that jumps to the next event. One seed replays a run.
 
+mod billing;
 mod disk;
 mod heap;
 mod machine;

@@ -3,24 +3,31 @@
 use std::{
     io,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 
 use shelf_net::host::{Purpose, Stream};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use shelf_runtime::Quota;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::Instant,
+};
 
-use super::{Packet, World, network::End};
+use super::{Packet, World, billing::Account, network::End};
 
 pub(super) struct SimStream {
     world: World,
     end: End,
     has_written: bool,
+    /// Only on a monthly plan.
+    account: Option<Account>,
 }
 
 impl SimStream {
-    pub fn boxed(world: World, end: End) -> Box<dyn Stream> {
-        Box::new(Self { world, end, has_written: false })
+    pub fn boxed(world: World, end: End, quota: Option<Arc<Quota>>) -> Box<dyn Stream> {
+        Box::new(Self { world, end, has_written: false, account: quota.map(Account::open) })
     }
 }
 
@@ -42,15 +49,26 @@ impl Stream for SimStream {
     fn is_unacknowledged_for(&self, _: Duration) -> Option<bool> {
         Some(self.world.0.network.lock().is_unacknowledged(self.end))
     }
+
+    fn begin_batch(&mut self, _: Instant, _: Duration, _: usize) -> io::Result<()> {
+        self.account.iter_mut().for_each(|Account(tab)| tab.is_link = true);
+        Ok(())
+    }
 }
 
 impl AsyncRead for SimStream {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.world.0.network.lock().poll_read(self.end, context, buffer)
+        if let Some(Account(tab)) = &mut self.account {
+            ready!(tab.poll_read(context));
+        }
+        let before = buffer.filled().len();
+        ready!(self.world.0.network.lock().poll_read(self.end, context, buffer))?;
+        let count = buffer.filled().len() - before;
+        Poll::Ready(self.account.as_mut().map_or(Ok(()), |it| it.read(count)))
     }
 }
 
@@ -60,6 +78,9 @@ impl AsyncWrite for SimStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if let Some(Account(tab)) = &mut self.account {
+            ready!(tab.poll_write(context, bytes.len()))?;
+        }
         let (parts, end) = (&self.world.0, self.end);
         let room = ready!(parts.network.lock().poll_room(end, context))?;
         let bytes = &bytes[..bytes.len().min(room.bytes)];
@@ -82,6 +103,7 @@ impl AsyncWrite for SimStream {
         parts.trace.note_packet(&packet);
         parts.network.lock().send(end, packet);
         self.has_written = true;
+        self.account.iter_mut().for_each(|it| it.wrote(bytes.len()));
         Poll::Ready(Ok(bytes.len()))
     }
 

@@ -30,6 +30,8 @@ mod holder;
 mod interruptions;
 #[cfg(feature = "links")]
 mod long_absence;
+#[cfg(feature = "links")]
+mod monthly_plans;
 #[cfg(feature = "transfers")]
 mod one_way_cuts;
 #[cfg(feature = "passes")]

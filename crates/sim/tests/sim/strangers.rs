@@ -1,15 +1,18 @@
-//! What callers outside the roster can make a server or a steward hold.
+//! What callers outside the roster can make a server or a steward hold, and the fleet send.
 
 use std::time::Duration;
 
+use shelf_format::StripeName;
 use shelf_net::{
+    errand::Errand,
     host::{Purpose, Stream},
     identity::{Contact, Identity, ServerId},
+    wire,
 };
 use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 const PING: [u8; 9] = [0; 9];
@@ -72,6 +75,38 @@ fn only_so_many_silent_callers_are_kept() {
             let open = futures::future::join_all(streams.into_iter().map(is_open)).await;
             let open = open.into_iter().filter(|it| *it).count();
             assert!((1000..=1024).contains(&open), "{open} are open");
+        }
+    });
+}
+
+/// The threat model gives these ratios.
+#[test]
+fn no_errand_that_needs_no_pass_makes_holders_send_over_1500_times_its_bytes() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 90, ..ClusterSpec::default() });
+        let stored = || cluster.plant_random();
+        let made_up = || StripeName(world.random_bytes(32)[..].try_into().unwrap());
+        let read = |name: &dyn Fn() -> StripeName| Errand::Read {
+            stripes: vec![name(), name(), name()],
+            column: 0,
+            offset: 0,
+            len: 1,
+        };
+        sleep(Duration::from_secs(20)).await;
+        let server = &cluster.servers[2];
+        let (courier, machine) =
+            (server.with(|it| it.courier().clone()).unwrap(), server.machine.id());
+        let calls = world.record(move |it| {
+            it.purpose == Some(Purpose::Calls) && [it.from, it.to].contains(&machine)
+        });
+        let check = |name| Errand::Check { name };
+        for errand in [read(&stored), read(&made_up), check(stored()), check(made_up())] {
+            let (kind, asked) = (errand.kind(), wire::encode(&errand).len());
+            calls.take();
+            let _ = courier.answer(errand).await;
+            let sent: usize = calls.take().iter().map(|it| it.bytes.len()).sum();
+            println!("{kind}: {sent} bytes for {asked}");
+            assert!((asked..1500 * asked).contains(&sent), "{kind}: {sent} bytes for {asked}");
         }
     });
 }

@@ -1,16 +1,17 @@
 //! A visitor that speaks the protocol by hand, to make servers send more than its link pays for.
 
+use futures::future::join_all;
 use shelf_circuit::{message::HANDSHAKE_BYTES_MAX, onion::Handshake, usher::Approach};
 use shelf_net::{
     entry::{self, Request},
-    host::{Purpose, Stream},
+    host::{Host, Purpose, Stream},
     link::frame::{self, CircuitId, Deframer, Kind},
     roster::House,
 };
 use shelf_server::Limits;
 use shelf_sim::{ClusterSpec, cluster::SimServer};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, copy, sink},
     time::{sleep, timeout},
 };
 
@@ -28,11 +29,8 @@ struct BareVisit {
 
 impl BareVisit {
     async fn open(world: &World, guard: &SimServer) -> Self {
-        let (host, guard) = (world.machine(None).host(), guard.machine.contact());
-        let mut link = host.dial(&guard, Purpose::ClientLink).await.unwrap();
-        let request = Request { age: 0, wants_brief: false, ushers: Vec::new() };
-        let welcome = entry::visit(&mut *link, Lane::Sprint, &request).await.unwrap();
-        assert_eq!(welcome.lane, Lane::Sprint);
+        let (lane, link) = ask(&world.machine(None).host(), guard, Lane::Sprint).await.unwrap();
+        assert_eq!(lane, Lane::Sprint);
         Self { link, main: Deframer::new(1 << 16), bulk: Deframer::new(HANDSHAKE_BYTES_MAX) }
     }
 
@@ -77,6 +75,14 @@ impl BareVisit {
     async fn is_closed_within(&mut self, time: Duration) -> bool {
         timeout(time, self.reply()).await.is_ok()
     }
+}
+
+/// A visit's link, and the step that it is granted.
+async fn ask(host: &Host, guard: &SimServer, lane: Lane) -> Option<(Lane, Box<dyn Stream>)> {
+    let mut link = host.dial(&guard.machine.contact(), Purpose::ClientLink).await.ok()?;
+    let request = Request { age: 0, wants_brief: true, ushers: Vec::new() };
+    let welcome = entry::visit(&mut *link, lane, &request).await.ok()?;
+    Some((welcome.lane, link))
 }
 
 /// A guard, an usher, a third guard and a middle.
@@ -150,4 +156,28 @@ fn b5021_a_silent_leg_ends_when_its_usher_or_middle_takes_the_loan_back() {
             assert!(visit.is_closed_within(seconds(1.0)).await, "the {house} goes on sending");
         });
     }
+}
+
+#[test]
+fn b5261_links_that_open_again_and_again_take_no_guard_past_its_bandwidth() {
+    World::run(4, async |world| {
+        let (_cluster, [guard, ..]) = relays(&world).await;
+        let stranger = world.machine(None).host();
+        let open_for_ever = async |place: u32| {
+            sleep(seconds(0.015) * place).await;
+            loop {
+                let over = sleep(seconds(4.0));
+                if let Some((_, mut link)) = ask(&stranger, &guard, Lane::Amble).await {
+                    let _ = timeout(seconds(4.0), copy(&mut link, &mut sink())).await;
+                }
+                over.await;
+            }
+        };
+        let from = guard.machine.id();
+        let sent = world.record(move |packet| packet.from == from);
+        let _ = timeout(seconds(20.0), join_all((0..270).map(open_for_ever))).await;
+        let late = sent.take().into_iter().filter(|it| it.at + seconds(10.0) > world.elapsed());
+        let rate = late.map(|it| it.bytes.len() as u64).sum::<u64>() / 10;
+        assert!((BANDWIDTH / 2..BANDWIDTH).contains(&rate), "{rate}");
+    });
 }

@@ -2,7 +2,11 @@
 
 use futures::future::join_all;
 use shelf_net::{roster::House, visit::MARK};
-use shelf_server::savings::{Levels, STEPS, SavingsFile};
+use shelf_server::{
+    Limits,
+    plan::Plan,
+    savings::{Levels, STEPS, SavingsFile},
+};
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
 
@@ -13,8 +17,9 @@ const STEADY: u64 = 125_000;
 const PORT: u64 = 55 * STEADY;
 
 async fn on_plans(world: &World, links: u8) -> Cluster {
-    let cluster =
-        Cluster::start_with_plans(world, ClusterSpec::default(), |_| Some(STEADY), |_| Some(PORT));
+    let limits = Limits { plan: Some(Plan::BothWays), ..Limits::default() };
+    let spec = ClusterSpec { limits, ..ClusterSpec::default() };
+    let cluster = Cluster::start_with_plans(world, spec, |_| Some(STEADY), |_| Some(PORT));
     set_savings(&cluster, links).await;
     cluster
 }
