@@ -64,6 +64,11 @@ impl Repair {
         Event::Announced
     }
 
+    /// For a holder that learns only later that it has lost its spare copies too.
+    pub(crate) async fn announce_old_disk(&self) {
+        self.announce_loss().await;
+    }
+
     /// Whether every steward will pass it on. With fewer, a lying one could keep it from a majority.
     async fn tell_stewards(&self, report: ReportLoss) -> bool {
         let network = self.node.directory.network();

@@ -80,6 +80,9 @@ impl Spares {
         let dates = replies.iter().map(|it| it.as_ref().map_or(own, Bearings::date));
         let date = corrected(own, median(dates.chain([own])));
         *self.calendar.agreed.lock() = Some((date, Instant::now()));
+        self.compare_age_with(
+            median(replies.iter().flatten().map(|it| it.steady_date)).unwrap_or_default(),
+        );
         Some(replies.into_iter().flatten().map(|it| it.lead).collect())
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress};
 use shelf_net::rpc::Call;
 
-use super::{Due, lead::Lead};
+use super::{Due, bookmark::Bookmark, lead::Lead};
 
 /// What a copy may push out of a full keeper.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,11 +64,14 @@ pub struct Bearings {
     /// Since 1970, by the callee's own clock. No value is too large to reckon with.
     minutes: u32,
     pub(super) lead: Lead,
+    /// By which its copies end.
+    pub(super) steady_date: Duration,
 }
 
 impl Bearings {
-    pub(super) fn new(date: Duration, lead: Lead) -> Self {
-        Self { minutes: (date.as_secs() / 60).try_into().unwrap_or(u32::MAX), lead }
+    pub(super) fn new(date: Duration, bookmark: &Bookmark) -> Self {
+        let minutes = (date.as_secs() / 60).try_into().unwrap_or(u32::MAX);
+        Self { minutes, lead: bookmark.lead, steady_date: bookmark.steady_date }
     }
 
     pub(super) fn date(&self) -> Duration {

@@ -16,6 +16,7 @@ mod keeping;
 mod lead;
 mod ledger;
 mod losses;
+mod old_disk;
 mod reminding;
 mod restoring;
 mod rounds;
@@ -57,6 +58,7 @@ use self::{
     giving::Giving,
     handing_on::Ousted,
     keeping::Keeping,
+    old_disk::DiskAge,
     reminding::Reminding,
     restoring::Restoring,
     shares::Shares,
@@ -81,8 +83,7 @@ pub struct Spares {
     started: Instant,
     /// Whether the disk had a bookmark at the start.
     has_run_before: bool,
-    /// Whether it had saved blocks then.
-    had_blocks: bool,
+    disk_age: DiskAge,
     bookmark: Mutex<Bookmark>,
     calendar: Calendar,
     /// The holders that have lately said that they were emptied. The roster bounds it.
@@ -138,6 +139,13 @@ pub(crate) fn note_repaired_block(holder: &Holder, position: u64) {
     }
 }
 
+/// Notes that repair has brought `holder` a copy that was missing, and did not merely move.
+pub(crate) fn note_missing_block(holder: &Holder, position: u64) {
+    if let Some(spares) = Spares::of(holder) {
+        spares.note_missing(position);
+    }
+}
+
 impl Spares {
     /// Adds the calls and metrics, and starts the tasks, which run as long as the host does.
     pub fn start(
@@ -150,10 +158,13 @@ impl Spares {
         let (giving, new_blocks) = Giving::new(node);
         let (ousted, ousted_inbox) = handing_on::queue();
         let bookmark = Bookmark::decode(holder.store().spare_note());
+        let was_blank = bookmark.is_none() && holder.store().is_empty();
+        // It still lists the holders that were revoked while this server was down.
+        let first_roster = node.directory.current();
         let spares = Arc::new(Self {
             node: node.clone(),
             store: holder.store().clone(),
-            had_blocks: !holder.store().is_empty(),
+            disk_age: DiskAge::new(was_blank, first_roster.clone()),
             holder,
             repair,
             started: Instant::now(),
@@ -178,7 +189,7 @@ impl Spares {
         router.route_unless_busy::<Give, _>(move |peer, call| ready(own.keep(&peer, call)));
         let own = spares.clone();
         router.route::<AskBearings>(move |_, _| {
-            ready(Bearings::new(own.node.host.unix_time(), own.bookmark.lock().lead))
+            ready(Bearings::new(own.node.host.unix_time(), &own.bookmark.lock()))
         });
         let own = spares.clone();
         router.route::<Emptied>(move |peer, Emptied| {
@@ -194,8 +205,6 @@ impl Spares {
             own.shelter(peer, block);
             ready(())
         });
-        // It still lists the holders that were revoked while this server was down.
-        let first_roster = node.directory.current();
         node.host.spawn(Pool::Work, async move {
             spares.until(|| spares.is_holder()).await;
             tokio::join!(
@@ -238,12 +247,6 @@ impl Spares {
     fn is_holder(&self) -> bool {
         let roster = self.node.directory.current();
         roster.admitted(&self.node.id).is_some_and(|it| it.house != House::Guard)
-    }
-
-    /// Whether it has started on an empty disk, and so has lost the copies that it kept.
-    pub fn was_emptied(&self) -> bool {
-        // A resize drops the bookmark, but no block.
-        !self.has_run_before && !self.had_blocks && self.keeping.had_copies.get() != Some(&true)
     }
 
     fn grace(&self) -> Duration {

@@ -189,7 +189,7 @@ impl Spares {
         if self.store.contains(&address) && !self.holder.is_unsaved(address.position())
             || self.two_have(address, Reach::Rightful).await
             || ask_public_holders(self.node.clone(), address).await.is_some()
-            || self.two_have(address, Reach::Displaced).await
+            || self.two_have(address, Reach::Candidates).await
         {
             return true;
         }

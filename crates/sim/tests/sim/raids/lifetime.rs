@@ -1,6 +1,7 @@
 //! Blocks keep their spare copies through growth, outages, resizes and wrong dates.
 
 use shelf_format::BLOCK_BYTES;
+use shelf_net::wire;
 use shelf_server::{Limits, repair::block_bytes_max, spares::ROUND, steward::Order};
 
 use super::*;
@@ -120,6 +121,43 @@ fn b5008_holders_that_come_back_from_a_resize_are_not_taken_for_emptied() {
         sleep(6 * MINUTE).await;
         assert_eq!(given(), before);
     });
+}
+
+/// Either the old disks lack blocks, or only their bookmarks show their age.
+#[test]
+fn b5342_the_copies_that_go_with_old_disks_are_given_again() {
+    crate::in_parallel([true, false], |&has_new_blocks| {
+        World::run(10, async |world| {
+            let cluster = Cluster::start(&world, quick(60));
+            sleep(MINUTE).await;
+            let restored = Vec::from_iter(working(&cluster).take(4));
+            let backups = Vec::from_iter(restored.iter().map(|it| it.backup()));
+            if has_new_blocks {
+                fill(&cluster, 20).await;
+            } else {
+                let date = cluster.servers[0].machine.host().unix_time();
+                restored
+                    .iter()
+                    .for_each(|it| it.store().set_spare_note(&note_of(date - ROUND)).unwrap());
+            }
+            let before = gifts(&cluster) as f64
+                - restored.iter().map(|it| it.metric("spare_given_blocks")).sum::<f64>();
+            for (server, backup) in restored.iter().zip(&backups) {
+                if has_new_blocks {
+                    server.roll_back(backup);
+                }
+                server.restart();
+            }
+            sleep(3 * MINUTE).await;
+            let blocks = cluster.census().stripes().len() * COLUMNS;
+            assert!(gifts(&cluster) - before as usize >= blocks, "new blocks: {has_new_blocks}");
+        })
+    });
+}
+
+/// The bookmark that version 0.8 left if it last ran at `date`.
+fn note_of(date: Duration) -> Vec<u8> {
+    wire::encode(&(1u8, Due::at(date), [Duration::ZERO; 3], date, Duration::ZERO))
 }
 
 #[test]

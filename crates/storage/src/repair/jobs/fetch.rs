@@ -138,6 +138,9 @@ impl Repair {
             Some(block) => match self.holder.keep_copy(block.clone(), space(&block)).await {
                 Ok(()) => {
                     self.returns.lock().note_fetched(block.address.position());
+                    if fetch.need != Need::Move {
+                        crate::spares::note_missing_block(&self.holder, block.address.position());
+                    }
                     Delivery::Kept
                 }
                 Err(Refusal::Full) => Delivery::NoRoom,
