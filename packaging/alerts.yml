@@ -46,6 +46,34 @@ groups:
         annotations:
           summary: "Losing a tenth of the servers could destroy files. Run `steward status`"
 
+      - alert: BlocksLackCopies
+        expr: lanternshelf_steward_blocks_short_percent > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }}% of the blocks lack a copy, and repair is late. Run `steward status`"
+
+      - alert: SpareCopiesOwed
+        expr: lanternshelf_steward_holders_owing_spares > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} holders have yet to give or restore spare copies. Run `steward status`"
+
+      - alert: CopiesUnknown
+        expr: lanternshelf_steward_holders_unknown > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} holders do not say whether copies are short. Run `steward status`"
+
+      - alert: PublishesRefused
+        expr: lanternshelf_steward_publishes_refused == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The network is full. `steward status` says where to add room"
+
       - alert: ManyServersMissing
         expr: lanternshelf_steward_doubting == 1
         for: 5m

@@ -22,7 +22,7 @@ from pathlib import Path
 from statistics import mean
 
 import fleet
-from testnet import CommandError, Network, T, Usage, network, run
+from testnet import CommandError, Network, T, Usage, network, run, steward_status
 
 BATCHES = 6
 CAPACITY, GRACE = "4MiB", "5m"
@@ -89,7 +89,7 @@ def unadmitted(
 
 
 def present(steward: Path) -> int:
-    status = json.loads(run("steward", "status", "--dir", steward, "--all", "--json"))
+    status = json.loads(steward_status(steward, "--all", "--json"))
     return sum(it["standing"] == "present" for it in status["servers"])
 
 

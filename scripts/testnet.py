@@ -47,6 +47,15 @@ def run(*arguments: object, stdin: str = "", program: str = PROGRAM) -> str:
     return done.stdout
 
 
+def steward_status(folder: Path, *flags: str, program: str = PROGRAM) -> str:
+    """What `steward status` prints, also while it fails for the problems that it lists."""
+    command = [program, "steward", "status", "--dir", str(folder), *flags]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not done.stdout:
+        raise CommandError(done.stderr.strip())
+    return done.stdout
+
+
 def in_parallel(job: Callable[[T], R], items: Iterable[T]) -> list[R]:
     with ThreadPoolExecutor(8) as pool:
         return list(pool.map(job, items))

@@ -35,10 +35,19 @@ from typing import Any
 
 from history.evidence import of_each, server_folders
 from history.load import running
-from testnet import PROGRAM, Client, CommandError, Document, in_parallel, run
+from testnet import (
+    PROGRAM,
+    Client,
+    CommandError,
+    Document,
+    in_parallel,
+    run,
+    steward_status,
+)
 
 GRACE_SECONDS, WAIT_SECONDS_MAX = 5, 180
 SERVERS, STEWARDS, REVOKED_GUARD = 15, 3, 12
+REFUSED = "Publishes are refused, because the network is full"
 PAUSES, PAUSE_SECONDS = 3, 4 * GRACE_SECONDS
 # A fifth of the room must hold the 35 stripes that are written after the fill, which can overshoot by 9.
 CAPACITY_MIB = 112
@@ -110,6 +119,10 @@ class Fleet:
         folder = self.dir / "stewards" / str(index)
         return run("steward", "--dir", folder, *words, program=program)
 
+    def status(self, program: str, index: int, *flags: str) -> str:
+        folder = self.dir / "stewards" / str(index)
+        return steward_status(folder, *flags, program=program)
+
     def decide(self, *words: object) -> None:
         """A bare majority runs the command."""
         for index in range(STEWARDS // 2 + 1):
@@ -134,7 +147,7 @@ class Fleet:
 
     def decisions(self, program: str, index: int) -> Json:
         """What one steward says is in force."""
-        status = json.loads(self.steward(program, index, "status", "--json"))
+        status = json.loads(self.status(program, index, "--json"))
         rows = [[it[name] for name in ROSTER_COLUMNS] for it in status["servers"]]
         return {
             "roster": sorted(it for it in rows if it[-1] in ("present", "silent")),
@@ -376,7 +389,7 @@ class Check:
 
     def check_port(self) -> None:
         for index in range(STEWARDS):
-            status = json.loads(self.fleet.steward(PROGRAM, index, "status", "--json"))
+            status = json.loads(self.fleet.status(PROGRAM, index, "--json"))
             ports = [
                 it["port"] for it in status["servers"] if it["port"] != it["bandwidth"]
             ]
@@ -386,7 +399,8 @@ class Check:
 
     def check_advice(self) -> None:
         """Only an overfull network is told what to add. That, and two disks more, must do."""
-        status = self.fleet.steward(PROGRAM, 0, "status")
+        self.expect_problems([REFUSED] if self.is_overfull else [])
+        status = self.fleet.status(PROGRAM, 0)
         advice = re.search(r"The holders are .* add over ([\d.]+) MiB.*", status)
         self.expect(bool(advice) == self.is_overfull, f"the status was {status}")
         if not advice:
@@ -394,11 +408,20 @@ class Check:
         print(advice[0])
         for added in range(math.ceil(float(advice[1]) / CAPACITY_MIB) + 2):
             self.fleet.add_holder(SERVERS + added, ["middle", "courier"][added % 2])
-        wait_until(lambda: "new       " in self.fleet.steward(PROGRAM, 0, "status"))
+        wait_until(lambda: "new       " in self.fleet.status(PROGRAM, 0))
         has_settled = wait_until(
-            lambda: "new       " not in self.fleet.steward(PROGRAM, 0, "status")
+            lambda: "new       " not in self.fleet.status(PROGRAM, 0)
         )
         self.expect(has_settled, "the added holders did not settle")
+        self.expect_problems([])
+
+    def expect_problems(self, wanted: list[str]) -> None:
+        def found() -> list[object]:
+            said = (self.fleet.status(PROGRAM, it, "--json") for it in range(STEWARDS))
+            return [json.loads(it)["problems"] for it in said]
+
+        is_so = wait_until(lambda: found() == [wanted] * STEWARDS)
+        self.expect(is_so, f"the stewards' problems are {found()}")
 
     def check_blocks(self, order: str) -> None:
         """Old stewards that run take upgraded servers for lost, so copies may come and go."""

@@ -42,3 +42,7 @@ In the simulator, 8 holders have 480 blocks, and every server moves one in 4 s. 
 **Left.** The known issue stays, for the time that the founders need to send their disks once. A block with a spare copy on a newcomer is safe sooner ([B3002](b3002-spare-copies-not-saved-after-growth.md)). `steward status` still waits for two rightful copies. A fleet that grows by enlarging disks has no newcomers, and moves as before.
 
 **Tests.** `repair::first_moves::b2200_…` failed before. `a_newcomer_that_accepts_moves_…` holds the ten-minute limit on waiting.
+
+## Fixed in 0.9
+
+Stewards let newcomers join [in steps](../growing-in-steps.md), with nobody acting, so a tenth is never too many of the founders. `repair::steps::b2200_…` checks that by the disks throughout a growth, and shows that a growth at once still fails it. It replaces `known_bug_b2200_…`, which built a grown fleet by hand, and so could never pass.

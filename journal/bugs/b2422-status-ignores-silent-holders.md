@@ -9,3 +9,7 @@
 **Left.** Founders who are under a twentieth of the holders can still go unheard, for one grace period. Above 128 holders status asks only a sample.
 
 **Test.** `safety::tests::b2422_b2581_…`.
+
+## The rest, in 0.9
+
+The steward asks every holder, and one that is silent fails the status. So neither a sample nor a small share hides the founders. See [the decision](../a-status-that-is-true.md). The test is `shortfalls::tests::b2422_…`, with 2,000 holders.

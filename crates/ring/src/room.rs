@@ -108,7 +108,7 @@ impl SignedSlots {
 impl Vacancy {
     /// Scales the answers of some holders to the whole ring.
     pub fn of(roster: &Roster, answers: &[(Member, Slots)]) -> Self {
-        let points = holders(roster).map(|it| u64::from(on_ring(roster, it).points)).sum();
+        let points = roster.holders().map(|it| u64::from(on_ring(roster, it).points)).sum();
         let all = &Vec::from_iter(answers.iter().map(|it| (on_ring(roster, &it.0), it.1)));
         // A closed holder adds no room, but does not show that the ring is filling.
         let answers = &Vec::from_iter(all.iter().copied().filter(|it| it.1 != Slots::CLOSED));
@@ -155,7 +155,7 @@ impl HouseRoom {
         };
         // A house's first holder of a block is no candidate for its third copy.
         let weight = |members: &[Member]| points(members) - points(members) / members.len() as u64;
-        let (houses, total) = (HOLDER_HOUSES.map(|it| roster.house(it)), holders(roster).count());
+        let (houses, total) = (HOLDER_HOUSES.map(|it| roster.house(it)), roster.holders().count());
         if houses.iter().any(|members| members.is_empty()) {
             return Vec::new();
         }
@@ -206,7 +206,7 @@ impl HouseRoom {
 /// The holders that speak for the network. The nonce chooses them, so a courier cannot.
 pub fn sample(roster: &Roster, nonce: &Nonce) -> Vec<Member> {
     let (key, mut sample) =
-        (blake3::derive_key(LABEL, nonce), Vec::from_iter(holders(roster).copied()));
+        (blake3::derive_key(LABEL, nonce), Vec::from_iter(roster.holders().copied()));
     sample.sort_by_cached_key(|it| *blake3::keyed_hash(&key, it.id().as_bytes()).as_bytes());
     sample.truncate(SAMPLE_MAX);
     sample
@@ -216,16 +216,12 @@ pub fn sample(roster: &Roster, nonce: &Nonce) -> Vec<Member> {
 pub fn full_holders(roster: &Roster, nonce: &Nonce, signed: &[SignedSlots]) -> BTreeSet<ServerId> {
     let full = Vec::from_iter(signed.iter().take(SAMPLE_MAX).filter(|it| it.slots.usable == 0));
     let has_signed = |id: &ServerId| full.iter().any(|it| it.is_from(id, nonce));
-    holders(roster).map(Member::id).filter(has_signed).collect()
+    roster.holders().map(Member::id).filter(has_signed).collect()
 }
 
 /// How many of a sample of `size` must answer.
 pub fn answers_min(size: usize) -> usize {
     COPIES.max(size / 2 + 1)
-}
-
-fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
-    HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house))
 }
 
 /// `holder` with the points that it has on the ring.
@@ -274,7 +270,7 @@ fn stripes(roster: &Roster, answers: &[(Member, Slots)], count: fn(&Slots) -> u6
     let usual = heard.values().map(|(room, points)| room.min(believed * points)).sum::<f64>()
         / heard.values().map(|(_, points)| points).sum::<f64>();
     let mut rooms = BTreeMap::<_, f64>::new();
-    for member in holders(roster) {
+    for member in roster.holders() {
         let rate = heard.get(&member.operator).map_or(usual, |(room, points)| room / points);
         *rooms.entry(member.operator).or_default() +=
             rate * f64::from(on_ring(roster, member).points);
@@ -304,7 +300,7 @@ fn stripes_well_placed(
     let order = filling_order(answers, points, count);
     let (sampled, mut full) = (order.iter().map(|it| it.points).sum::<u64>(), 0);
     // Those that were not heard count as open, so that no courier can make a network look full.
-    let mut open = Vec::from_iter(holders(roster).copied());
+    let mut open = Vec::from_iter(roster.holders().copied());
     let is_small = open.len() <= SAMPLE_MAX;
     let last = order.into_iter().find(|holder| {
         full += holder.points;

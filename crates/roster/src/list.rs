@@ -12,7 +12,7 @@ use crate::{
 };
 
 const LABEL: &str = "lanternshelf 6 list";
-/// A server can be silent, retiring, and either new or away.
+/// A server can be silent, retiring, and either new or away. One that waits does not retire.
 const TAGS_MAX: usize = 3 * SERVERS_MAX + STEWARDS_MAX;
 
 /// The start of a server's or steward's id. Nobody can make a key that has another's.
@@ -69,6 +69,12 @@ impl Tag {
         Self::masked(id, 0xaa)
     }
 
+    /// All together, they say that `id` waits for its turn to join. Version 0.8 takes it to be
+    /// away, and so has the same ring.
+    pub fn of_waiting(id: &ServerId) -> [Self; 3] {
+        [Self::of(id), Self::of_new(id), Self::of_away(id)]
+    }
+
     fn masked(id: &ServerId, mask: u8) -> Self {
         Self(Self::of(id).0.map(|byte| byte ^ mask))
     }
@@ -77,6 +83,10 @@ impl Tag {
 impl List {
     pub fn is_silent(&self, id: &ServerId) -> bool {
         self.silent.contains(&Tag::of(id))
+    }
+
+    pub fn is_waiting(&self, id: &ServerId) -> bool {
+        Tag::of_waiting(id).iter().all(|it| self.silent.contains(it))
     }
 
     /// Signs it as the next version, at `now` since 1970. `None` if `steward` is not one.

@@ -1,5 +1,6 @@
 //! Puts a volunteer's server together from its roles. Programs and tests reach every role from here.
 
+mod condition;
 pub mod control;
 mod door;
 mod server;
@@ -8,7 +9,9 @@ pub mod usage;
 pub use control::Status;
 pub use server::{Config, Server};
 pub use shelf_feedstore::notices;
-pub use shelf_node::{Limits, Node, bucket, displaced, gossip, plan, savings, spread, version};
+pub use shelf_node::{
+    Limits, Node, bucket, calls, displaced, gossip, plan, savings, spread, version,
+};
 pub use shelf_relay::{courier, depot, relay};
 pub use shelf_steward::{mint, steward};
 pub use shelf_storage::{fitness, holder, repair, spares};

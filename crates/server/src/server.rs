@@ -31,6 +31,7 @@ use shelf_storage::{
 use shelf_store::{Records, Store};
 
 use crate::{
+    condition,
     control::{Inspect, NO_STORE, Retire, Status},
     door::{self, Door},
     usage,
@@ -102,6 +103,7 @@ impl Server {
         shelf_relay::depot::route(node.clone(), holder.store().is_empty(), &mut router);
         shelf_node::gossip::start(&node, &mut router);
         usage::routes(&node, &holder, &relay, &mut router);
+        condition::route(node.clone(), holder.clone(), repair.clone(), &mut router);
         shelf_witness::start(&node, spent, &mut router, &mut registry);
         courier.routes(&mut router);
         let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());
@@ -157,7 +159,7 @@ impl Server {
 
     /// What it still owes for spare copies.
     pub fn spare_duty(&self) -> SpareDuty {
-        Spares::of(&self.parts.holder).map_or(SpareDuty::Unknown, |it| it.duty())
+        condition::spare_duty(&self.parts.holder)
     }
 
     /// The metrics as OpenMetrics text.

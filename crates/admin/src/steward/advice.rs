@@ -6,6 +6,7 @@ use shelf_net::{placement::COPIES, roster::House};
 use shelf_server::steward::{FleetUsage, Report, Utilization};
 use shelf_store::SLOT_BYTES;
 
+const STRIPE_DISK_BYTES: u64 = (SLOT_BYTES * COLUMNS * COPIES) as u64;
 const DAY_SECONDS: u64 = 24 * 3600;
 /// Past this share, the loss of a tenth of the servers leaves little to spare.
 const PERCENT_HIGH: u64 = 70;
@@ -46,8 +47,20 @@ impl Outlook {
             (seconds >= DAY_SECONDS / 2)
                 .then(|| (growth * i128::from(DAY_SECONDS) / i128::from(seconds)) as i64)
         });
-        let days_left = used_per_day.and_then(|rate| free.checked_div(u64::try_from(rate).ok()?));
-        Self { total: now.total, free, used_per_day, days_left }
+        Self {
+            total: now.total,
+            free,
+            used_per_day,
+            days_left: days_until_none(free, used_per_day),
+        }
+    }
+
+    /// The same room, if no more than `stripes` fit. What lies beyond is in a house that has more
+    /// than the other, or on holders that too few blocks reach.
+    pub fn up_to(self, stripes: u32) -> Self {
+        let free = self.free.min(u64::from(stripes) * STRIPE_DISK_BYTES);
+        let days_left = days_until_none(free, self.used_per_day);
+        Self { total: self.total - self.free + free, free, days_left, ..self }
     }
 
     /// The share that is taken.
@@ -61,9 +74,13 @@ impl Outlook {
     }
 }
 
+fn days_until_none(free: u64, used_per_day: Option<i64>) -> Option<u64> {
+    free.checked_div(u64::try_from(used_per_day?).ok()?)
+}
+
 /// The bytes of files that take `disk` bytes: each stripe has parity, and each block has copies.
 pub fn files_in(disk: u64) -> u64 {
-    disk / (SLOT_BYTES * COLUMNS * COPIES) as u64 * STRIPE_DATA_BYTES as u64
+    disk / STRIPE_DISK_BYTES * STRIPE_DATA_BYTES as u64
 }
 
 /// Whether the fleet needs disks more than it needs guards.

@@ -43,6 +43,11 @@ pub struct Settings {
     // Off, so that no port is open unless it is asked for. Turn it on to be told of trouble. There is
     // no gain to measure (journal/package-and-alerts.md).
     pub metrics: Option<SocketAddr>,
+    // Off, since the loss of a tenth can then destroy files until the blocks have moved. A fivefold
+    // growth takes a fifth less time with it. Turn it on only if a step cannot settle for lack
+    // of the servers that wait (journal/growing-in-steps.md).
+    #[serde(default)]
+    pub grow_at_once: bool,
 }
 
 /// `records.json`.
@@ -93,7 +98,13 @@ pub struct Folder(PathBuf);
 
 impl Settings {
     pub fn new(listen: SocketAddr) -> Self {
-        Self { listen, network: default_network(), log_level: default_log_level(), metrics: None }
+        Self {
+            listen,
+            network: default_network(),
+            log_level: default_log_level(),
+            metrics: None,
+            grow_at_once: false,
+        }
     }
 
     fn to_toml(&self) -> Result<String> {
@@ -106,7 +117,9 @@ impl Settings {
              # error, warn, info or debug\n\
              log_level = \"{}\"\n\n\
              # Serves Prometheus metrics at /metrics. It must be a loopback address.\n\
-             {}\n",
+             {}\n\n\
+             # Lets every admitted server join at once. Losing a tenth may then destroy files.\n\
+             {}grow_at_once = true\n",
             self.listen,
             toml::Value::from(network),
             self.log_level.as_str().to_lowercase(),
@@ -114,6 +127,7 @@ impl Settings {
                 Some(address) => format!("metrics = \"{address}\""),
                 None => "# metrics = \"127.0.0.1:9741\"".to_owned(),
             },
+            if self.grow_at_once { "" } else { "# " },
         ))
     }
 }

@@ -20,6 +20,7 @@ use shelf_net::roster::House;
 use super::{
     Folder,
     remote::Remote,
+    shortfalls::Shortfalls,
     status::{self, Status},
 };
 use crate::metrics::{PREFIX, StartTime};
@@ -73,6 +74,7 @@ impl Gauges {
         if let Some(status) = latest {
             page.add_stewards(status);
             page.add_fleet(status);
+            page.add_shortfalls(&status.shortfalls);
         }
         let mut metrics = String::new();
         text::encode(&mut metrics, &page.0).expect("a string takes any text");
@@ -94,7 +96,7 @@ impl Page {
     fn add_fleet(&mut self, status: &Status) {
         let of = |house: House| vec![("house", house.to_string())];
         let servers = House::ALL.into_iter().flat_map(|house| {
-            ["present", "overdue", "silent"].map(|standing| {
+            ["present", "overdue", "silent", "waiting"].map(|standing| {
                 let labels = [of(house), vec![("standing", standing.to_owned())]].concat();
                 (labels, status.count(house, standing) as u64)
             })
@@ -104,7 +106,11 @@ impl Page {
         self.one("files_at_risk", help, status.is_unsafe.into());
         if let Some(room) = status.room {
             self.one("room_used_percent", "Of what publishes may fill", room.percent_used());
-            self.one("room_short", "1 when it is time to find disks", room.is_short().into());
+            self.one(
+                "room_short",
+                "1 when it is time to find disks",
+                status.is_short_of_room().into(),
+            );
         }
 
         let lanes = || status.bandwidth.iter().map(|(house, lanes)| (of(*house), lanes));
@@ -114,6 +120,22 @@ impl Page {
         self.many("bandwidth_short", "1 when it is time to admit more", short);
         let visits = status.worth.visits_an_hour.iter().map(|(house, it)| (of(*house), *it));
         self.many("whole_visits_an_hour", "What the listed rates can carry", visits);
+    }
+
+    fn add_shortfalls(&mut self, found: &Shortfalls) {
+        let help = "Blocks with under three copies, rounded up";
+        self.one("blocks_short_percent", help, found.short_percent);
+        let help = "Holders that have yet to give or to restore spare copies";
+        self.one("holders_owing_spares", help, found.holders_owing_spares() as u64);
+        let help = "1 while the fleet has too few holders for spare copies";
+        self.one("too_small_for_spares", help, found.has_no_spares.into());
+        let help = "Holders that do not say whether copies are short";
+        self.one("holders_unknown", help, found.holders_unknown() as u64);
+        self.one(
+            "publishes_refused",
+            "1 while the network is full",
+            found.are_publishes_refused.into(),
+        );
     }
 
     fn one(&mut self, name: &str, help: &str, value: u64) {

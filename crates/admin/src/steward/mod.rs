@@ -16,6 +16,7 @@ mod safety;
 mod second;
 mod seeding;
 mod serve;
+mod shortfalls;
 mod status;
 mod succession;
 mod unpaid;

@@ -2,35 +2,27 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use shelf_net::{placement::HOLDER_HOUSES, roster::Directory, safety::FleetSize};
+use shelf_net::{roster::Directory, safety::FleetSize};
 use shelf_server::{
     repair::{share_to_send, time_for_repair},
-    usage::{AskRepairMeans, RepairMeans},
+    steward::Surveyed,
+    usage::RepairMeans,
 };
 
-use super::remote::Remote;
-
-const ASKED_MAX: usize = 64;
-
-/// Why repair would be late, if it would. It asks some of the holders.
-pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>> {
+/// Why repair would be late, if it would, by what all `holders` have said.
+pub fn problem(directory: &Directory, holders: &[Surveyed]) -> Option<String> {
     let (roster, grace) = (directory.current(), directory.network().grace);
-    let holders = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)));
-    let asked = holders.iter().step_by(holders.len().div_ceil(ASKED_MAX).max(1));
-    let replies =
-        remote.call_stewards(&Vec::from_iter(asked.map(|it| it.contact)), &AskRepairMeans)?;
-    let means = Vec::from_iter(replies.into_iter().filter_map(|(id, reply)| {
-        let (means, port) = (reply.ok()??, roster.member(&id)?.peak_rate());
+    let means = Vec::from_iter(holders.iter().filter_map(|it| {
+        let (means, port) = (it.means?, it.holder.peak_rate());
         Some(RepairMeans { rate: Some(means.rate.unwrap_or(port).min(port)), ..means })
     }));
     let mut points =
-        Vec::from_iter(holders.iter().map(|it| u64::from(roster.ring().tenth().points_of(it))));
+        Vec::from_iter(roster.holders().map(|it| u64::from(roster.ring().tenth().points_of(it))));
     points.sort_unstable();
     let (left, lost) =
         points.split_at(points.len().saturating_sub(FleetSize(roster.len()).tenth().max(1)));
     let seconds = share_to_send(lost.iter().sum(), left.iter().sum()) * seconds_for_all(&means);
-    Ok(judge(seconds, grace))
+    judge(seconds, grace)
 }
 
 fn judge(seconds: f64, grace: Duration) -> Option<String> {

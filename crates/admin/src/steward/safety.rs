@@ -1,46 +1,28 @@
 //! What `steward status` says of whether saved files would outlast the loss of a tenth of the servers.
 
-use anyhow::Result;
 use bytesize::ByteSize;
 use shelf_net::{
-    placement::HOLDER_HOUSES,
-    roster::{Directory, Member},
+    roster::{Directory, Member, Roster},
     rpc::CallError,
     safety::{self, Danger, Exposed, FleetSize, Report, Tenth},
 };
-use shelf_server::repair::calls::AskExposure;
-
-use super::remote::Remote;
-
-const ASKED_MAX: usize = 128;
+use shelf_server::steward::Surveyed;
 
 type Reply = Result<Option<Exposed>, CallError>;
 
-/// Why files are not safe, if they are not. It asks holders of every size.
-pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>> {
-    let roster = directory.current();
-    let lost = FleetSize::of(&roster).tenth_with_margin();
-    if !safety::can_expose(lost) {
-        return Ok(None);
-    }
-    let mut holders = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)));
-    holders.sort_by_key(|it| it.points);
-    let step = holders.len().div_ceil(ASKED_MAX).max(1);
-    let asked = holders.iter().rev().step_by(step);
-    let replies =
-        remote.call_stewards(&Vec::from_iter(asked.map(|it| it.contact)), &AskExposure)?;
-    let points = |id| roster.member(&id).map_or(1, |it| usize::from(it.points));
-    let (points, replies): (Vec<_>, Vec<_>) =
-        replies.into_iter().map(|it| (points(it.0), it.1)).unzip();
-    Ok(judge(roster.ring().tenth(), lost.div_ceil(step), &points, &replies))
+/// Why files are not safe, if they are not, by what all `holders` have said.
+pub fn problem(roster: &Roster, holders: &[Surveyed]) -> Option<String> {
+    let points = Vec::from_iter(holders.iter().map(|it| usize::from(it.holder.points)));
+    let reply = |it: &Surveyed| it.exposed().map(Some).ok_or(CallError::TimedOut);
+    let replies = Vec::from_iter(holders.iter().map(reply));
+    judge(roster.ring().tenth(), FleetSize::of(roster).tenth_with_margin(), &points, &replies)
 }
 
 /// How much disk the bound on ring points leaves unused, if any.
 pub fn advice(directory: &Directory) -> Option<String> {
     let roster = directory.current();
     let points = roster.ring().tenth().bound?;
-    let holders = HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it));
-    let bounded = Vec::from_iter(holders.filter(|it| it.points > points));
+    let bounded = Vec::from_iter(roster.holders().filter(|it| it.points > points));
     let used = Member { points, ..**bounded.first()? }.capacity(directory.network().usual_capacity);
     Some(format!(
         "Publishes use only {} on each of the {} largest holders, so that no tenth of the servers \
@@ -53,7 +35,13 @@ pub fn advice(directory: &Directory) -> Option<String> {
 /// `replies` are from holders with these `points`, of which a tenth of the servers could be `lost`.
 fn judge(tenth: Tenth, lost: usize, points: &[usize], replies: &[Reply]) -> Option<String> {
     let reports = points.iter().zip(replies).map(|(&points, &reply)| Report { points, reply });
-    let why = match safety::danger(tenth, lost, &Vec::from_iter(reports))? {
+    let reports = Vec::from_iter(reports);
+    let danger = match safety::can_expose(lost) {
+        true => safety::danger(tenth, lost, &reports),
+        // So few servers can have every copy only of a block that is short.
+        false => safety::are_many_short(&reports).then_some(Danger::Short),
+    };
+    let why = match danger? {
         Danger::TooFewHolders => "too few of them are holders of different operators. Admit more \
              middles and couriers, and revoke any servers that are gone for good"
             .to_owned(),
@@ -63,18 +51,16 @@ fn judge(tenth: Tenth, lost: usize, points: &[usize], replies: &[Reply]) -> Opti
         }
         Danger::Unmoved { percent } => format!(
             "{percent}% of some holders' blocks have yet to spread over the fleet. They move by \
-             themselves, to holders that have room and run version 0.7 or later. If this \
+             themselves, to holders that have room. If this \
              does not fall, admit more large disks, or enlarge the small ones"
         ),
         Danger::LargeHoldersUnheard => {
             "most large holders do not say where their blocks' other copies are. Check that they run"
                 .to_owned()
         }
-        Danger::Short { percent } => format!(
-            "{percent}% of the blocks lack a copy. Revoke nobody until repair has made them again"
-        ),
+        Danger::Short => "over a tenth of the blocks lack a copy".to_owned(),
         Danger::Unheard { holders } => {
-            format!("{holders} holders do not answer. Check that they run, with version 0.7 or later")
+            format!("{holders} holders do not answer, and may have every copy of many blocks")
         }
     };
     Some(format!("Losing a tenth of the servers could destroy files: {why}"))
@@ -128,8 +114,17 @@ mod tests {
                 &[Ok(Some(Exposed { blocks: 500, unmoved: 0, short })); 17],
             )
         };
-        assert!(why(28).unwrap().contains("28% of the blocks lack a copy"));
+        assert!(why(28).unwrap().contains("over a tenth of the blocks lack a copy"));
         assert_eq!(why(2), None);
+    }
+
+    #[test]
+    fn b5001_so_is_one_of_12_and_the_tenth_is_of_blocks_and_not_of_copies() {
+        let why = |lost, short| {
+            let said = Ok(Some(Exposed { blocks: 500, unmoved: 0, short }));
+            judge(Tenth::default(), lost, &[1; 8], &[said; 8])
+        };
+        assert!([2, 3].iter().all(|lost| why(*lost, 8).is_some() && why(*lost, 6).is_none()));
     }
 
     #[test]
@@ -148,6 +143,6 @@ mod tests {
     fn b2582_large_empty_newcomers_do_not_hide_that() {
         let old = Ok(Some(Exposed { blocks: 500, unmoved: 0, short: 33 }));
         let why = judge(Tenth::default(), 3, &[1, 1, 1, 32], &[old, old, old, left(0)]);
-        assert!(why.unwrap().contains("33% of the blocks"));
+        assert!(why.unwrap().contains("over a tenth of the blocks"));
     }
 }

@@ -43,6 +43,7 @@ pub fn run(folder: Folder) -> Result<()> {
             unordered: folder.unordered(),
             queue,
             ledger,
+            grows_in_steps: !settings.grow_at_once,
         };
         let _steward = Steward::start(host, config);
 

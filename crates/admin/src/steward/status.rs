@@ -15,7 +15,7 @@ use shelf_net::{
     roster::{Directory, House, Member, PassState, Poll, Standing, Subject, Zone},
 };
 use shelf_server::{
-    steward::{Agenda, Distrust, ListGrants, Report, stop_key},
+    steward::{Agenda, Distrust, ListGrants, Report, SurveyHolders, stop_key},
     version::Version,
 };
 
@@ -27,6 +27,7 @@ use super::{
     overfill,
     remote::Remote,
     repair_time, safety,
+    shortfalls::Shortfalls,
     succession::command_for,
     unpaid::UnpaidStatus,
     zones::ZoneStatus,
@@ -57,6 +58,7 @@ pub struct Status {
     /// Whether one of them is that losing a tenth of the servers could destroy files.
     #[serde(skip)]
     pub is_unsafe: bool,
+    pub shortfalls: Shortfalls,
     front_page: Option<String>,
     /// In bytes.
     pub room: Option<Outlook>,
@@ -121,15 +123,17 @@ pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
     Ok(())
 }
 
-/// Asks this steward, the others, and some of the holders.
+/// Asks this steward, the others, and every holder.
 pub fn gather(remote: &Remote) -> Result<Status> {
     let (agenda, directory, me) = (remote.agenda()?, remote.directory()?, remote.id());
-    let troubles = match directory.network().steward(&me) {
-        Some(_) => health::troubles(remote, &directory)?,
-        None => BTreeMap::new(),
+    let (troubles, holders) = match directory.network().steward(&me) {
+        Some(_) => (health::troubles(remote, &directory)?, remote.call(&SurveyHolders)??),
+        None => Default::default(),
     };
+    let shortfalls = Shortfalls::of(&directory.current(), &holders);
+    let (report, versions) = (remote.report()?, remote.versions()?);
     let mut status =
-        Status::of(&directory, &agenda, &me, &remote.report()?, &remote.versions()?, &troubles);
+        Status::of(&directory, &agenda, &me, &report, &versions, &troubles, shortfalls);
     let reporters = remote.call(&ListGrants { waiting: false })??;
     let stops = BTreeSet::from_iter(reporters.iter().map(|it| pass_id(&stop_key(&it.0))));
     status.passes.retain(|it| !stops.contains(&it.id));
@@ -140,8 +144,10 @@ pub fn gather(remote: &Remote) -> Result<Status> {
         ));
     }
     if status.is_steward {
-        let problems =
-            [safety::problem(remote, &directory)?, repair_time::problem(remote, &directory)?];
+        let problems = [
+            safety::problem(&directory.current(), &holders),
+            repair_time::problem(&directory, &holders),
+        ];
         status.is_unsafe = problems[0].is_some();
         status.next.splice(..0, problems.iter().flatten().cloned());
         status.next.extend(safety::advice(&directory));
@@ -158,7 +164,10 @@ impl Status {
         report: &Report,
         versions: &Versions,
         troubles: &BTreeMap<ServerId, Trouble>,
+        shortfalls: Shortfalls,
     ) -> Self {
+        let room = Outlook::of_room(report)
+            .map(|it| shortfalls.room_stripes.map_or(it, |stripes| it.up_to(stripes)));
         let (network, roster) = (directory.network(), directory.current());
         let steward_cards = network.stewards.iter().map(|steward| StewardStatus {
             card: steward.to_string(),
@@ -203,8 +212,9 @@ impl Status {
             problems: troubles.iter().map(|(id, trouble)| trouble.explain(id)).collect(),
             is_unsafe: false,
             front_page: roster.front_page().map(front_page_name),
-            room: Outlook::of_room(report),
-            room_for_files: Outlook::of_room(report).map(|it| files_in(it.free)),
+            shortfalls,
+            room,
+            room_for_files: room.map(|it| files_in(it.free)),
             room_age_seconds: report.usage.map(|it| seconds_since(it.at)),
             bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
             worth: FleetWorth::of(&roster, network.grace),
@@ -215,6 +225,7 @@ impl Status {
             passes: passes.collect(),
             servers,
         };
+        status.problems.extend(status.shortfalls.problems());
         status.problems.extend(status.unpaid.iter().filter_map(UnpaidStatus::problem));
         if status.is_steward && status.caught_up {
             let needs = status.needs(overfill::advice(directory, report));
@@ -225,6 +236,11 @@ impl Status {
 
     pub fn count(&self, house: House, standing: &str) -> usize {
         self.servers.iter().filter(|it| it.house == house && it.standing == standing).count()
+    }
+
+    /// Whether it is time to find disks.
+    pub fn is_short_of_room(&self) -> bool {
+        self.shortfalls.are_publishes_refused || self.room.is_some_and(|room| room.is_short())
     }
 
     /// What the fleet needs, most urgent first.
@@ -241,8 +257,15 @@ impl Status {
         if let Some(old) = self.versions.get(&Version::Other.to_string()) {
             next.push(format!("Ask the {old} servers that speak another protocol to upgrade"));
         }
-        if self.room.is_some_and(|room| room.is_short()) {
-            next.push(overfill.unwrap_or("Room is running out. Find volunteers with disks".into()));
+        if self.is_short_of_room() {
+            next.push(match (self.shortfalls.fuller_house, overfill) {
+                (Some(house), _) => format!(
+                    "Room is running out among the {house}s, and every block needs a copy there. \
+                     Admit {house}s with disks, or have them enlarge theirs"
+                ),
+                (None, Some(overfill)) => overfill,
+                (None, None) => "Room is running out. Find volunteers with disks".into(),
+            });
         }
         for house in House::ALL {
             let count = self.count(house, "present");
@@ -296,8 +319,17 @@ impl Status {
         if let count @ 1.. = self.servers.iter().filter(|it| it.is_new).count() {
             writeln!(text, "new       {count} servers, until blocks have spread to them")?;
         }
+        if let count @ 1.. = self.servers.iter().filter(|it| it.standing == "waiting").count() {
+            writeln!(
+                text,
+                "waiting   {count} servers, which join in steps as the new ones settle"
+            )?;
+        }
         if let count @ 1.. = self.servers.iter().filter(|it| it.is_away).count() {
             writeln!(text, "away      {count} of the silent servers, which no longer count")?;
+        }
+        if self.shortfalls.has_no_spares {
+            writeln!(text, "spares    no spare copies are given until there are over 27 holders")?;
         }
         let room = self.room.map(|room| {
             let files = outlook(&room, |bytes| ByteSize(files_in(bytes)).to_string());
@@ -330,7 +362,9 @@ impl Status {
     fn list_servers(&self, text: &mut String, all: bool) -> std::fmt::Result {
         let (stewards, old) = (self.stewards, Some(Version::Other.to_string()));
         let notable = |it: &&ServerStatus| {
-            all || it.standing != "present" || it.votes < stewards || it.version == old
+            all || !["present", "waiting"].contains(&it.standing)
+                || it.votes < stewards
+                || it.version == old
         };
         let mut servers = self.servers.iter().filter(notable);
         for server in servers.by_ref().take(if all { usize::MAX } else { SERVERS_SHOWN_MAX }) {
@@ -412,6 +446,7 @@ fn servers(
                 Standing::Present if overdue.contains(id) => "overdue",
                 Standing::Present => "present",
                 Standing::Silent => "silent",
+                Standing::Stranger if roster.is_waiting(id) => "waiting",
                 Standing::Stranger => "minority",
             },
             version: versions.get(id).map(Version::to_string),

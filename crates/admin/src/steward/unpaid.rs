@@ -34,9 +34,9 @@ impl UnpaidStatus {
         (*holders_refusing > 0).then(|| {
             format!(
                 "{holders_refusing} holders turn down blocks that only operator {operator} has, as \
-                 its budget is used up. If other servers were lost, these are last copies: have \
-                 those holders restart, which renews the budget. If not, it is storing without a \
-                 pass: revoke its servers"
+                 its budget is used up. If most holders were lost, these may be last copies: keep that \
+                 operator's servers, add room where holders are over 55% full, and then have those \
+                 that refuse restart. Otherwise it is storing without a pass: revoke its servers"
             )
         })
     }

@@ -215,6 +215,11 @@ pub async fn run(folder: &Folder, machine: &Machine) -> Result<()> {
     let member = outsider.directory.current().admitted(&outsider.id).copied();
     findings.push(match &member {
         Some(member) => outsider.standing(member),
+        None if outsider.directory.current().is_waiting(&outsider.id) => fail(
+            "The stewards have admitted it, and it waits for its turn, since the network grows in \
+             steps. Leave it running: it joins by itself"
+                .into(),
+        ),
         None => fail(format!(
             "The stewards have not admitted it. If you have not applied, run `lanternshelf server \
              apply --operator LABEL`, or send them:\n{}",

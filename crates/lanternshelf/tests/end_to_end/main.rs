@@ -37,6 +37,7 @@ mod seeding;
 mod seized;
 #[cfg(target_os = "linux")]
 mod starving;
+mod status;
 mod stored;
 #[path = "../support/mod.rs"]
 mod support;

@@ -109,6 +109,7 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     // The third steward has accepted no pass, and gets them by itself.
     let has_all = || steward(&net, 2, "pass list").ok().matches(":512KiB").count() == 3;
     crate::support::eventually("the third steward has the passes", has_all);
+    net.await_status();
     let status = |index, flags: &str| steward(&net, index, &format!("status {flags}")).ok();
     assert!(status(0, "").contains("has no limit"));
     let json: serde_json::Value = serde_json::from_str(&status(0, "--json")).unwrap();
@@ -167,6 +168,7 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
 #[test]
 fn a_stewards_status_shows_versions_and_fails_while_another_is_down() {
     let (net, version) = (Net::up("--servers 12 --capacity 47MiB"), env!("CARGO_PKG_VERSION"));
+    net.await_status();
     eventually("all have said", || steward(&net, 0, "status").json()["versions"][version] == 12);
     let text = steward(&net, 0, "status --all").ok();
     assert_eq!(text.matches(&format!("stewards, version {version}")).count(), 12, "{text}");

@@ -22,6 +22,7 @@ fn a_zone_is_named_by_the_volunteer_and_takes_a_majority_of_the_stewards() {
             .collect()
     };
     let agree = |words: &str| (0..2).for_each(|index| _ = steward(index, words).ok());
+    net.await_status();
     assert_eq!(zone("zone3").len(), 3);
     assert!(!steward(0, "status").ok().contains("over a third"));
 

@@ -167,6 +167,12 @@ impl Net {
         self.testnet("census").json()
     }
 
+    /// Waits for `steward status` to pass. It does not until the holders have read their disks.
+    pub fn await_status(&self) {
+        let status = || program("steward status").flag("--dir", self.dir().join("stewards/0"));
+        eventually("the status passes", || status().output().status.success());
+    }
+
     pub fn is_whole(&self) -> bool {
         let census = self.census();
         ["under_replicated", "missing", "unreadable_stripes"].iter().all(|field| census[field] == 0)

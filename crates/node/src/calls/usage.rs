@@ -1,7 +1,11 @@
-//! How stewards and guards ask a server how full it is.
+//! How stewards and guards ask a server how full it is, and stewards how its blocks are.
 
 use serde::{Deserialize, Serialize};
-use shelf_net::rpc::Call;
+use shelf_net::{
+    room::Slots,
+    rpc::Call,
+    safety::{CopyCounts, Exposed},
+};
 
 /// Asks a server how full it is. It answers only a steward.
 #[derive(Serialize, Deserialize)]
@@ -38,4 +42,49 @@ pub struct RepairMeans {
     pub stored: u64,
     /// The bytes a second that its volunteer and its steady lanes leave. `None` is no limit.
     pub rate: Option<u64>,
+}
+
+/// Asks a holder whether anything is short. It answers only a steward.
+#[derive(Serialize, Deserialize)]
+pub struct AskCondition;
+
+impl Call for AskCondition {
+    const KIND: u8 = 183;
+    type Reply = Option<Condition>;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Condition {
+    pub copies: Counted,
+    pub spares: SpareDuty,
+    /// As it tells couriers.
+    pub room: Slots,
+}
+
+/// What a holder has found by asking the others that should have its blocks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counted {
+    pub exposed: Exposed,
+    pub counts: CopyCounts,
+    /// How many holders were present in the last roster that it has acted on.
+    pub holders: usize,
+    /// Whether a loss has touched blocks that it has not counted since.
+    pub is_behind: bool,
+}
+
+/// What a holder owes for spare copies: the worst that holds. Worse ones sort later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SpareDuty {
+    /// It owes nothing.
+    Done,
+    /// It owes nothing, since a fleet of 27 holders or fewer gives no spare copies.
+    FleetTooSmall,
+    /// It has yet to give copies that are due. That ends by itself.
+    Giving,
+    /// One operator runs every holder, so nobody can keep its copies.
+    NoKeepers,
+    /// It has yet to look at all the copies on its disk. That ends by itself.
+    Unknown,
+    /// It keeps copies that may be their blocks' last, and has not saved them yet.
+    Restoring,
 }

@@ -26,13 +26,15 @@ const PERIODS_IN_USE: usize = 4;
 /// What a majority of the stewards say at one moment.
 ///
 /// "Present" servers are the ones in use. "Counted" ones also include those that are silent for
-/// now, and "admitted" ones also those that are [away](Self::is_away).
+/// now, and "admitted" ones also those that are [away](Self::is_away). One that
+/// [waits](Self::is_waiting) is none of these.
 #[derive(PartialEq)]
 pub struct Roster {
     /// By house, sorted by id.
     present: [Vec<Member>; 3],
     admitted: [Arc<Admitted>; 3],
     new: BTreeSet<ServerId>,
+    waiting: Vec<Member>,
     passes: BTreeMap<PassKey, PassState>,
     issuers: Vec<(Contact, Bytes)>,
     token_keys: Vec<Arc<TokenKeys>>,
@@ -51,10 +53,15 @@ impl Roster {
         let mut members = [const { Vec::new() }; 3];
         let mut passes = BTreeMap::new();
         let mut token_keys = Vec::new();
+        let mut waiting = Vec::new();
+        let agreed = known.missed();
         for row in table.rows() {
             match &row.fact {
                 Fact::Server(it) if network.may_dial_all(&it.member) => {
-                    members[it.member.house.index()].push(it.member);
+                    match Tag::of_waiting(&it.member.id()).iter().all(|it| agreed.contains(it)) {
+                        true => waiting.push(it.member),
+                        false => members[it.member.house.index()].push(it.member),
+                    }
                 }
                 Fact::Pass(key) => _ = passes.insert(*key, PassState::Current),
                 Fact::Retired(key) => _ = passes.insert(*key, PassState::Retired),
@@ -63,7 +70,6 @@ impl Roster {
             }
         }
 
-        let agreed = known.missed();
         let is_missed = |id: &ServerId| agreed.contains(&Tag::of(id));
         let is_present = |it: &Member| !is_missed(&it.id());
         let is_counted = |it: &Member| is_present(it) || !agreed.contains(&Tag::of_away(&it.id()));
@@ -97,6 +103,7 @@ impl Roster {
             present,
             admitted,
             new,
+            waiting,
             passes,
             issuers,
             token_keys,
@@ -114,6 +121,7 @@ impl Roster {
             present: only(&self.present, stays),
             admitted: self.admitted.clone(),
             new: self.new.clone(),
+            waiting: self.waiting.clone(),
             passes: self.passes.clone(),
             issuers: self.issuers.clone(),
             token_keys: self.token_keys.clone(),
@@ -137,6 +145,11 @@ impl Roster {
     /// All present servers.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.present.iter().flatten()
+    }
+
+    /// The present middles and couriers.
+    pub fn holders(&self) -> impl Iterator<Item = &Member> {
+        HOLDER_HOUSES.iter().flat_map(|house| self.house(*house))
     }
 
     /// How many servers are present.
@@ -173,6 +186,16 @@ impl Roster {
     /// Whether the server has joined or come back, and blocks have not been seen to spread since.
     pub fn is_new(&self, id: &ServerId) -> bool {
         self.new.contains(id)
+    }
+
+    /// The servers that the stewards have approved, and let in only once the fleet can safely grow
+    /// further. They have no part in it yet. Sorted by id.
+    pub fn waiting(&self) -> &[Member] {
+        &self.waiting
+    }
+
+    pub fn is_waiting(&self, id: &ServerId) -> bool {
+        find(&self.waiting, id).is_some()
     }
 
     /// Whether blocks may still lie by a [settled ring](Self::settled_ring) that is not the ring.

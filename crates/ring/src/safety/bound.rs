@@ -15,7 +15,7 @@ const MILLION: u64 = 1_000_000;
 /// the loss of eight blocks, so that tenth destroys about one stripe in 10^11.
 const EXPOSED_MAX: u64 = 12_500;
 /// The same while some holders are silent or retire, so that everyday outages move no other blocks.
-const EXPOSED_IN_OUTAGE_MAX: u64 = 2 * EXPOSED_MAX;
+pub(super) const EXPOSED_IN_OUTAGE_MAX: u64 = 2 * EXPOSED_MAX;
 /// What full holders turn away goes to the rest, of whose ring a tenth of the servers may have this much.
 const TENTH_OF_OPEN_RING_MAX: f64 = 0.4;
 /// That exposes 64,000 new blocks in a million. A ring with few points needs a margin for its luck.
@@ -116,7 +116,7 @@ fn step_down(bound: u16) -> u16 {
 }
 
 /// The blocks in a million that the worst `count` of `holders` have all copies of.
-fn exposed(holders: [&[Member]; 2], count: usize, bound: u16) -> u64 {
+pub(super) fn exposed(holders: [&[Member]; 2], count: usize, bound: u16) -> u64 {
     let houses = holders.map(|it| shares(it, bound));
     // Operators never raise a bound.
     let (whole, mut worst) = (points_in(&houses), exposed_by_points(&houses, count));

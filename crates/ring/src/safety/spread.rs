@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use shelf_host::CallError;
 
-use super::{FleetSize, Tenth, can_expose};
+use super::{CopyCounts, FleetSize, Tenth, can_expose};
 use crate::{
     placement::HOLDER_HOUSES,
     roster::{Member, Roster},
@@ -16,7 +16,7 @@ use crate::{
 
 /// Writes that met a busy or full holder leave some blocks exposed. Parity covers far more.
 const EXPOSED_PERCENT_MAX: usize = 2;
-/// So many blocks lack a copy once a twentieth of the ring is lost.
+/// So many blocks lack a copy once a thirtieth of the ring is lost.
 const SHORT_PERCENT_MAX: u64 = 10;
 /// If all of so many blocks were lost unnoticed, that would destroy one stripe in a million.
 const UNMOVED_PERCENT_MAX: usize = 5;
@@ -52,10 +52,8 @@ pub enum Danger {
         percent: usize,
     },
     LargeHoldersUnheard,
-    /// This share of all blocks lacks a copy.
-    Short {
-        percent: u64,
-    },
+    /// Over a tenth of all blocks lack a copy.
+    Short,
     Unheard {
         holders: usize,
     },
@@ -75,7 +73,6 @@ pub fn danger(tenth: Tenth, lost: usize, reports: &[Report]) -> Option<Danger> {
     let heard_points: usize = heard(reports).map(|(points, _)| points).sum();
     let unheard = reports.iter().filter(|it| it.reply.is_err()).count();
     let worst = WorstTenth::of(lost, reports);
-    let short_percent = short_percent(reports);
 
     if tenth.has_too_few_holders {
         Some(Danger::TooFewHolders)
@@ -85,8 +82,8 @@ pub fn danger(tenth: Tenth, lost: usize, reports: &[Report]) -> Option<Danger> {
         Some(Danger::Unmoved { percent: worst.unmoved_percent })
     } else if is_bounded && 2 * heard_points < all_points {
         Some(Danger::LargeHoldersUnheard)
-    } else if short_percent > SHORT_PERCENT_MAX {
-        Some(Danger::Short { percent: short_percent })
+    } else if are_many_short(reports) {
+        Some(Danger::Short)
     } else if are_many_unheard(unheard, reports.len()) {
         // Their points prove nothing: founders may have every copy of far more.
         Some(Danger::Unheard { holders: unheard })
@@ -153,10 +150,13 @@ fn are_many_unheard(unheard: usize, holders: usize) -> bool {
     can_expose(unheard) && UNHEARD_ONE_IN * unheard > holders
 }
 
-fn short_percent(reports: &[Report]) -> u64 {
-    let blocks: u64 = heard(reports).map(|(_, it)| u64::from(it.blocks)).sum();
-    let short: u64 = heard(reports).map(|(_, it)| u64::from(it.blocks) * u64::from(it.short)).sum();
-    short / blocks.max(1)
+/// Whether so many blocks lack a copy that even a tenth of under three servers could destroy files.
+pub fn are_many_short(reports: &[Report]) -> bool {
+    let of = |(_, it): (usize, Exposed)| {
+        let with_two = u64::from(it.blocks) * u64::from(it.short.min(100)) / 100;
+        CopyCounts { with_one: 0, with_two, with_three: u64::from(it.blocks) - with_two }
+    };
+    heard(reports).map(of).sum::<CopyCounts>().short_percent() > SHORT_PERCENT_MAX
 }
 
 /// Each holder that has blocks counts the same, so that none can outweigh the rest by lying.

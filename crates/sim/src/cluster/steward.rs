@@ -28,6 +28,8 @@ pub struct Office {
     /// The roster that it has saved.
     pub saved: Arc<Mutex<NetworkFile>>,
     is_blank: Arc<AtomicBool>,
+    /// Off unless a test asks for it, since a growth all at once is harder on every other part.
+    grows_in_steps: AtomicBool,
     records: Arc<Mutex<Records>>,
     /// Its file of token keys, and of what they have signed.
     pub ledger: Arc<Mutex<Vec<u8>>>,
@@ -53,9 +55,20 @@ impl SimSteward {
     /// Starts a steward, which waits to be added if `network` does not name it.
     pub fn new(machine: Machine, identity: Arc<Identity>, network: &NetworkFile) -> Self {
         let saved = Arc::new(Mutex::new(network.clone()));
-        let (is_blank, records, ledger, journal, queue, running) = Default::default();
-        let office =
-            Office { machine, identity, saved, is_blank, records, ledger, journal, queue, running };
+        let (is_blank, grows_in_steps, records, ledger, journal, queue, running) =
+            Default::default();
+        let office = Office {
+            machine,
+            identity,
+            saved,
+            is_blank,
+            grows_in_steps,
+            records,
+            ledger,
+            journal,
+            queue,
+            running,
+        };
         let steward = Self(Arc::new(office));
         steward.restart();
         steward
@@ -86,9 +99,16 @@ impl SimSteward {
             unordered: Vec::new(),
             queue: Saved::open(self.queue.clone()).expect("it is sound"),
             ledger: Saved::open(self.ledger.clone()).expect("it is sound"),
+            grows_in_steps: self.grows_in_steps.load(Ordering::Relaxed),
         };
         let steward = Arc::new(Steward::start(self.machine.restart(), config));
         *self.running.lock() = Some((steward, directory));
+    }
+
+    /// Restarts it to let newcomers in by steps, as `steward run` does by default.
+    pub fn grow_in_steps(&self) {
+        self.grows_in_steps.store(true, Ordering::Relaxed);
+        self.restart();
     }
 
     /// Starts it on a new disk, with only its key and this network file.

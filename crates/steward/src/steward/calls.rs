@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::{
     Application, AskOutlook, Correction, Inquiry, ListGrants, ListQueue, ListVotes, OrderError,
-    Orders, Reject, SetGrants, Shared, StopPass,
+    Orders, Reject, SetGrants, Shared, StopPass, SurveyHolders,
 };
 
 /// What a steward sends to all outsiders together: volunteers who apply, and stewards to be.
@@ -109,6 +109,10 @@ impl Shared {
         self.owner_route(&mut router, |it, AskOutlook(after)| async move {
             Ok(it.outlook(after).await)
         });
+        self.owner_route(
+            &mut router,
+            |it, SurveyHolders| async move { Ok(it.survey_holders().await) },
+        );
         self.owner_route(&mut router, |it, ListQueue| async move {
             Ok(it.queue.lock().await.state().waiting().to_vec())
         });

@@ -49,7 +49,12 @@ impl Shared {
         // And to make it new from its first moment in the roster.
         let passed = orders.iter().zip(&checks).filter(|(_, check)| check.is_ok());
         let ids = passed.filter_map(|(order, _)| Some(wanted(order, &table)?.member.id()));
-        tags.extend(ids.filter(|id| table.listing(id).is_none()).map(|id| Tag::of_new(&id)));
+        let joining = Vec::from_iter(ids.filter(|id| table.listing(id).is_none()));
+        tags.extend(joining.iter().map(Tag::of_new));
+        // Or to make it wait.
+        if !joining.is_empty() {
+            tags.extend(self.waiting_tags(&joining));
+        }
         if !tags.is_empty() {
             self.amend(|list| list.silent.extend(tags)).await?;
         }

@@ -24,6 +24,8 @@ mod requests;
 mod settling;
 mod signer;
 mod standings;
+mod steps;
+mod survey;
 mod unpaid;
 mod voting;
 mod withdrawal;
@@ -74,6 +76,7 @@ pub use self::{
     },
     orders::{Inquiry, Order, OrderError, Orders, Report},
     oversight::{AmISilent, AskFitness, Fitness, ListVersions},
+    survey::{HolderAnswer, SurveyHolders, Surveyed},
     unpaid::Unpaid,
     withdrawal::{AskOutlook, Outlook},
 };
@@ -112,6 +115,8 @@ pub struct Config {
     pub queue: Saved<Queue>,
     /// The keys that sign tokens, and what they have signed.
     pub ledger: Saved<Ledger>,
+    /// Whether newcomers wait while the fleet could not safely grow further.
+    pub grows_in_steps: bool,
 }
 
 /// A running steward. It stops when dropped.
@@ -135,6 +140,8 @@ struct Shared {
     needs_old_files: AtomicBool,
     detector: Mutex<FailureDetector>,
     standings: Mutex<Standings>,
+    /// `None` if every newcomer joins at once.
+    steps: Option<Mutex<steps::Steps>>,
     probes: Mutex<Probes>,
     missing: Mutex<Arc<Missing>>,
     loss_reports: Mutex<lost_blocks::LossReports>,
@@ -181,6 +188,7 @@ impl Steward {
             backed_at: Mutex::default(),
             needs_old_files: needs_old_files.into(),
             standings: Mutex::new(Standings::new(directory.network().grace)),
+            steps: config.grows_in_steps.then(Mutex::default),
             probes: Mutex::default(),
             missing: Mutex::default(),
             loss_reports: Mutex::default(),
@@ -213,7 +221,7 @@ impl Steward {
             directory,
         });
         shared.keep_directory(config.save);
-        let _tasks = vec![
+        let mut tasks = vec![
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_watch()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_list()),
             shared.host.spawn_owned(Pool::Work, shared.clone().listen()),
@@ -233,7 +241,10 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.desk.clone().keep_grants(grants)),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_settling()),
         ];
-        Self { shared, _tasks }
+        if shared.steps.is_some() {
+            tasks.push(shared.host.spawn_owned(Pool::Work, shared.clone().hurry_while_empty()));
+        }
+        Self { shared, _tasks: tasks }
     }
 
     /// Returns once the vote is saved.
@@ -262,6 +273,11 @@ impl Steward {
     /// Answers [`AskOutlook`].
     pub async fn outlook(&self, after: usize) -> Outlook {
         self.shared.outlook(after).await
+    }
+
+    /// Answers [`SurveyHolders`].
+    pub async fn survey_holders(&self) -> Vec<Surveyed> {
+        self.shared.survey_holders().await
     }
 
     /// How the steward is doing.

@@ -79,7 +79,9 @@ impl Shared {
                 ids.map(|id| (id, dates.get(&id).map_or(today, |it| today.min(*it)))).collect();
         };
         let noted = self.edit_records(|Records { silent_since, moving_since, .. }| {
-            note(silent_since, &|it| own.is_silent(&it.member.id()));
+            note(silent_since, &|it| {
+                own.is_silent(&it.member.id()) && !own.is_waiting(&it.member.id())
+            });
             note(moving_since, &|it| it.moving_to.is_some());
         });
         let (records, probes, detector) =

@@ -7,7 +7,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, stream};
 use shelf_net::{
     identity::ServerId,
-    placement::HOLDER_HOUSES,
     roster::{Member, Tag},
     safety::{self, Report},
 };
@@ -58,12 +57,11 @@ impl Shared {
 
     async fn have_blocks_spread(&self) -> bool {
         let roster = self.directory.current();
-        let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
         let ask = |holder: Member| async move {
             let reply = self.peers.call(&holder.contact, &AskExposure, PATIENCE).await;
             (holder, Report { points: holder.points.into(), reply })
         };
-        let asking = stream::iter(Vec::from_iter(holders.copied())).map(ask);
+        let asking = stream::iter(Vec::from_iter(roster.holders().copied())).map(ask);
         let reports: Vec<_> = asking.buffer_unordered(CALLS_AT_ONCE).collect().await;
         safety::has_spread(&roster, &reports)
     }

@@ -88,6 +88,7 @@ impl Shared {
         let (own, network) = (self.own_list(), self.directory.network());
         self.follow_detector(&own);
         let mut silent = self.server_tags(&own);
+        silent.extend(self.waiting_tags(&[]));
         // Stewards matter only where tokens are issued.
         if self.desk.has_grants() {
             let probes = self.probes.lock();
@@ -128,9 +129,9 @@ impl Shared {
     fn log_changes(&self, old: &List, new: &List) {
         let watched = Vec::from_iter(self.detector.lock().watched());
         let log = |tag: fn(&ServerId) -> Tag, state: &str| {
-            let named = |by: &List, not_by: &List| {
-                let tags = watched.iter().map(tag);
-                tags.filter(|it| by.silent.contains(it) && !not_by.silent.contains(it)).count()
+            let names = |list: &List, id| list.silent.contains(&tag(id)) && !list.is_waiting(id);
+            let named = |by, not_by| {
+                watched.iter().filter(|id| names(by, id) && !names(not_by, id)).count()
             };
             let more = named(new, old);
             let fewer = named(old, new);

@@ -192,7 +192,8 @@ impl Holder {
             && self.write_backs.lock().grant(peer, position)
     }
 
-    fn free_room(&self) -> Slots {
+    /// Its room for publishes.
+    pub fn free_room(&self) -> Slots {
         if !self.takes_writes() {
             return Slots::CLOSED;
         }

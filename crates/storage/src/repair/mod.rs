@@ -143,7 +143,7 @@ impl Repair {
             returns: Mutex::new(Returns::new()),
             first_moves: Mutex::default(),
             keeper_searches: Mutex::default(),
-            exposure: Exposure::default(),
+            exposure: Exposure::new(&directory.current()),
             reports: Reports::default(),
             hearsay: Mutex::default(),
             calls: Mutex::default(),

@@ -2,30 +2,13 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shelf_net::placement::HOLDER_HOUSES;
+pub use shelf_node::calls::usage::SpareDuty;
 
 use super::{Spares, can_hide};
 
 /// A giver that is further behind the timetable is still catching up.
 const LAG_USUAL: Duration = Duration::from_secs(3600);
-
-/// The worst that holds for one holder. Worse ones sort later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum SpareDuty {
-    /// It owes nothing.
-    Done,
-    /// It owes nothing, since a fleet of 27 holders or fewer gives no spare copies.
-    FleetTooSmall,
-    /// It has yet to give copies that are due. That ends by itself.
-    Giving,
-    /// One operator runs every holder, so nobody can keep its copies.
-    NoKeepers,
-    /// It has yet to look at all the copies on its disk. That ends by itself.
-    Unknown,
-    /// It keeps copies that may be their blocks' last, and has not saved them yet.
-    Restoring,
-}
 
 impl Spares {
     /// What this server owes. It reads no disk and calls nobody. A guard owes nothing.

@@ -34,12 +34,18 @@ impl Coalition {
         eventually("bo hears of it", || net.status("bo")["servers"][11].is_object());
         net.steward("bo", "approve 1,2-12").ok();
         net.await_present(12);
-        let pass =
-            net.steward("ann", "pass issue --unlimited").flag("--output", net.path("pass")).ok();
-        net.steward("bo", &format!("pass accept {pass}")).ok();
-        eventually("the pass is current", || net.status("ann")["passes"][0]["state"] == "current");
-        net.steward("ann", "export").flag("--output", net.path("founding.toml")).ok();
+        net.make_pass();
+        eventually("all is well", || net.steward("ann", "status").output().status.success());
         (net, stewards, servers)
+    }
+
+    /// Issues `pass`, and exports `founding.toml` anew.
+    fn make_pass(&self) {
+        let pass =
+            self.steward("ann", "pass issue --unlimited").flag("--output", self.path("pass")).ok();
+        self.steward("bo", &format!("pass accept {pass}")).ok();
+        eventually("the pass is current", || self.status("ann")["passes"][0]["state"] == "current");
+        self.steward("ann", "export").flag("--output", self.path("founding.toml")).ok();
     }
 
     /// Seeds the network and publishes a file, with the first export. Returns the file's key.
@@ -338,5 +344,53 @@ fn b3027_the_free_room_follows_a_publish_within_a_grace_period_and_shows_its_age
         status.borrow()["room_age_seconds"].as_u64().is_some_and(|age| age + 2 < waited)
     });
     assert!(free(&status.borrow()) < before - 8_000_000, "B3027: {}", status.borrow()["room"]);
+    eventually("all is well", || net.steward("ann", "status").output().status.success());
     assert!(net.steward("ann", "status").ok().contains(" s ago"));
+}
+
+#[test]
+fn b2200_a_large_admission_joins_in_steps_by_default_and_those_that_wait_are_told() {
+    let (mut net, _, _) = Coalition::with_fleet("");
+    let key = net.publish();
+    let cards =
+        Vec::from_iter((0..20).map(|it| net.applicant(&format!("n{it}"), "--capacity 16MiB")));
+    for name in ["ann", "bo"] {
+        net.steward(name, "approve 13-32").ok();
+    }
+    // The founders have not settled yet, so a tenth must stay under three servers.
+    net.await_present(29);
+    let is_waiting = |card: &String| net.listed("ann", card)["standing"] == "waiting";
+    let waiting = Vec::from_iter((0..20).filter(|it| is_waiting(&cards[*it])));
+    assert_eq!(waiting.len(), 3);
+    net.check_says(&format!("n{}", waiting[0]), "waits for its turn");
+    net.assert_fetches(&key);
+}
+
+#[test]
+fn b5010_the_status_fails_and_names_the_house_once_the_smaller_one_is_full() {
+    let mut net = Coalition::new();
+    net.found("--usual-capacity 16MiB --grace 20s");
+    net.steward("ann", "export").flag("--output", net.path("founding.toml")).ok();
+    for index in 0..12 {
+        let capacity = ["8MiB", "8MiB", "64MiB"][index % 3];
+        net.applicant(&format!("s{index}"), &format!("--capacity {capacity}"));
+        let approve = format!("approve {} --house {}", index + 1, HOUSES[index % 3]);
+        STEWARDS[..2].iter().for_each(|name| drop(net.steward(name, &approve).ok()));
+    }
+    net.await_present(12);
+    net.make_pass();
+    net.publish();
+    let is_refused = |bytes: usize| {
+        let content = std::iter::repeat_with(shelf_runtime::random::<32>).take(bytes / 32);
+        fs::write(net.path("memo"), Vec::from_iter(content.flatten())).unwrap();
+        let output = net.client("publish --yes").arg(net.path("memo")).output();
+        String::from_utf8_lossy(&output.stderr).contains("network is full")
+    };
+    eventually("a large file is refused", || is_refused(1_500_000));
+    eventually("the status says that all are", || {
+        let status = if is_refused(32) { net.status("ann") } else { return false };
+        status["problems"].to_string().contains("Publishes are refused")
+            && status["next"].to_string().contains("running out among the middles")
+            && status["room_for_files"].as_u64().is_some_and(|it| it < 2 << 20)
+    });
 }

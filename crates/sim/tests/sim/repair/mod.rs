@@ -23,6 +23,7 @@ mod refilling;
 mod remains;
 mod retiring;
 mod rogues;
+mod steps;
 mod twins;
 mod uneven;
 mod upgrade;

@@ -104,17 +104,6 @@ fn grown(world: &World) -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "B2200")]
-fn known_bug_b2200_a_fleet_that_has_just_grown_outlasts_its_founders() {
-    World::run(2, async |world| {
-        let cluster = grown(&world);
-        all_holders(&cluster)[..3].iter().for_each(|it| it.kill());
-        let lost = |it| addresses(it).filter(|it| holders(&cluster, it).is_empty()).count();
-        assert!(cluster.seed_stripes.iter().all(|it| lost(*it) <= PARITY_COLUMNS), "B2200");
-    });
-}
-
-#[test]
 fn b2200_the_founders_of_a_fleet_that_has_grown_say_that_their_blocks_have_yet_to_move() {
     World::run(2, async |world| {
         let cluster = grown(&world);

@@ -28,7 +28,10 @@ type Due = Vec<(RangeInclusive<u64>, Attempt)>;
 impl Repair {
     pub(super) async fn count_copies(self: &Arc<Self>, due: Due) -> Surveyed {
         let now = Instant::now();
+        let ranges = |due: &Due| due.iter().map(|(range, _)| range.clone()).collect();
+        let wanted = ranges(&due);
         let (groups, postponed) = self.work(move |repair| repair.groups(now, due)).await;
+        let left = ranges(&postponed);
         let (mut groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
         self.add_displaced(&mut groups).await;
         self.put_first_moves_first(&mut groups);
@@ -47,6 +50,7 @@ impl Repair {
             (surveyed, twins, Vec::from_iter(groups.iter().flat_map(stranded)))
         };
         let (mut surveyed, twins, stranded) = self.work(conclude).await;
+        self.exposure.note_survey(wanted, left);
         if !stranded.is_empty() {
             self.node.host.spawn(Pool::Work, self.clone().ask_for_help(stranded));
         }

@@ -22,6 +22,7 @@ impl Repair {
         let Review { now, old, new, wiped, absent, mut losses } = review;
         let mut changed = Ranges::new();
         if self.store.is_empty() {
+            self.exposure.note_review(&new, &changed);
             return Event::Reviewed { changed, losses, risk: Risk::default() };
         }
         if !absent.is_empty() {
@@ -39,6 +40,7 @@ impl Repair {
                 losses.add(now, footprint);
             }
         }
+        self.exposure.note_review(&new, &changed);
 
         let joined = Vec::from_iter(changed_holders(&new, &old).map(Member::id));
         if !joined.is_empty() {

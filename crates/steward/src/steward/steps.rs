@@ -1,0 +1,137 @@
+//! Lets newcomers into the fleet in steps, so that a growth never makes the loss of a tenth fatal.
+//!
+//! Those beyond [`safety::size_max`] wait until the last step has settled. Who waits is kept in the
+//! lists, like every standing, and a server that has joined never waits again.
+//! `journal/growing-in-steps.md` has the reasons.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use shelf_net::{
+    identity::ServerId,
+    placement::HOLDER_HOUSES,
+    roster::{House, Member, Roster, Shelf, Tag},
+    safety::{self, FleetSize},
+};
+use tokio::time::{Instant, sleep};
+
+use super::{Shared, Surveyed};
+
+/// A step is chosen only from a roster that has stood this long, so that all stewards choose alike.
+const QUIET: Duration = Duration::from_secs(5);
+const SURVEY_PAUSE: Duration = Duration::from_secs(1);
+/// For how long a survey that found no block lets everyone in.
+const EMPTY_FOR: Duration = Duration::from_secs(3);
+/// One holder in this many may be unheard in such a survey.
+const UNHEARD_ONE_IN: usize = 20;
+
+#[derive(Default)]
+pub(super) struct Steps {
+    seen: Option<Seen>,
+    /// The waiting servers that we let in next.
+    chosen: BTreeSet<ServerId>,
+    /// When the network was last found to store nothing.
+    empty_at: Option<Instant>,
+}
+
+/// What the choice of a step depends on.
+struct Seen {
+    roster: Arc<Roster>,
+    /// How many more servers may join.
+    places: usize,
+    /// Since when that and the waiting servers have been the same.
+    since: Instant,
+}
+
+impl Steps {
+    /// Those of `candidates` that our list must call waiting. All have votes, and none has joined.
+    fn held(
+        &mut self,
+        roster: &Arc<Roster>,
+        mut candidates: BTreeSet<ServerId>,
+        now: Instant,
+    ) -> BTreeSet<ServerId> {
+        let is_empty = self.empty_at.is_some_and(|at| now - at < EMPTY_FOR);
+        let &Seen { places, since, .. } = self.see(roster, now);
+        if candidates.len() <= places {
+            return BTreeSet::new();
+        } else if is_empty {
+            self.chosen = roster.waiting().iter().map(Member::id).collect();
+        } else if now - since >= QUIET {
+            self.chosen = first_of_each_house(roster.waiting(), places);
+        }
+        self.chosen.retain(|id| roster.is_waiting(id));
+        candidates.retain(|id| !self.chosen.contains(id));
+        candidates
+    }
+
+    fn see(&mut self, roster: &Arc<Roster>, now: Instant) -> &Seen {
+        let last = self.seen.take();
+        self.seen.insert(match last {
+            Some(last) if Arc::ptr_eq(&last.roster, roster) => last,
+            _ => {
+                let places = safety::size_max(roster).0.saturating_sub(FleetSize::of(roster).0);
+                let is_same =
+                    |it: &Seen| it.places == places && it.roster.waiting() == roster.waiting();
+                let since = last.filter(is_same).map_or(now, |it| it.since);
+                Seen { roster: roster.clone(), places, since }
+            }
+        })
+    }
+}
+
+/// `count` of the `waiting` servers: the same share of the middles and the couriers, and half that
+/// of the guards. Holders take blocks and spare copies, and a guard only makes the tenth larger.
+fn first_of_each_house(waiting: &[Member], count: usize) -> BTreeSet<ServerId> {
+    let mut queue = Vec::new();
+    for house in House::ALL {
+        let theirs = Vec::from_iter(waiting.iter().filter(|it| it.house == house));
+        let pace = if house == House::Guard { 2 } else { 1 };
+        let place = |index: usize| pace * (index + 1) * waiting.len() / theirs.len();
+        let turn = |(index, it): (usize, &&Member)| (place(index), it.id());
+        queue.extend(theirs.iter().enumerate().map(turn));
+    }
+    queue.sort_unstable();
+    queue.into_iter().take(count).map(|(_, id)| id).collect()
+}
+
+impl Shared {
+    /// The tags of the servers that must wait, if we vote for the `further` ones too.
+    pub(super) fn waiting_tags(&self, further: &[ServerId]) -> Vec<Tag> {
+        let Some(steps) = &self.steps else { return Vec::new() };
+        let (roster, decided) = (self.directory.current(), self.desk.table());
+        let mut candidates = self.desk.book(Shelf::Roster, |book| {
+            let listings = book.votes().filter_map(|it| it.row.fact.listing());
+            BTreeSet::from_iter(listings.map(|it| it.member.id()))
+        });
+        let waiting = roster.waiting().iter();
+        candidates.extend(decided.listings().map(|it| &it.member).chain(waiting).map(Member::id));
+        candidates.extend(further);
+        candidates.retain(|id| roster.admitted(id).is_none());
+        if candidates.is_empty() {
+            return Vec::new();
+        }
+        let held = steps.lock().held(&roster, candidates, Instant::now());
+        held.iter().flat_map(Tag::of_waiting).collect()
+    }
+
+    /// A network that is being founded has nothing to lose, so nobody need wait there.
+    pub(super) async fn hurry_while_empty(self: Arc<Self>) {
+        let Some(steps) = &self.steps else { return };
+        loop {
+            sleep(SURVEY_PAUSE).await;
+            let roster = self.directory.current();
+            if roster.waiting().is_empty() || self.require_caught_up().is_err() {
+                continue;
+            }
+            let said =
+                Vec::from_iter(self.survey_holders().await.iter().filter_map(Surveyed::exposed));
+            if said.iter().any(|it| it.blocks > 0) {
+                return;
+            }
+            let counted: usize = HOLDER_HOUSES.iter().map(|it| roster.counted_in(*it).len()).sum();
+            if UNHEARD_ONE_IN * counted.saturating_sub(said.len()) <= counted {
+                steps.lock().empty_at = Some(Instant::now());
+            }
+        }
+    }
+}
