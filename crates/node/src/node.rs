@@ -34,6 +34,8 @@ const OPENING_PERCENT: u64 = 5;
 const REPAIR_PERCENT: u64 = 25;
 /// What repair may take of a port that is otherwise idle.
 const REPAIR_PERCENT_MAX: u64 = 70;
+/// Once repair needs this much of a port, visits get none of it.
+const VISITS_END_PERCENT: u64 = 50;
 /// What repair leaves to other calls, however few there are.
 const READ_PERCENT: u64 = 10;
 const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
@@ -249,6 +251,9 @@ impl Limits {
     /// What visits leave of a holder's lane budget, so that repair has its `need`. A third more is
     /// for the reads, which repair's own quarter usually carries.
     pub fn kept_for_repair(&self, need: u64) -> u64 {
+        if self.share(VISITS_END_PERCENT).is_some_and(|most| need > most) {
+            return u64::MAX;
+        }
         self.share(REPAIR_PERCENT).map_or(0, |own| (need.saturating_sub(own) / 3).saturating_mul(4))
     }
 

@@ -204,10 +204,12 @@ impl Bandwidth {
         };
         let limits = self.limits(node);
         let usual = self.range(node).usual(node.allowance()).less(self.bill.on_steady_lanes());
+        // A newcomer gets a step whatever was planned, unless repair leaves nothing further on.
+        let is_shut = limits.onward == 0 && node.usual_repair_need.load(Relaxed) > 0;
         Room {
             planned: planned(usual).min(self.spare.ceiling()),
             for_a_rush: planned(limits),
-            most: self.left_of(limits.total),
+            most: if is_shut { 0 } else { self.left_of(limits.total) },
             links: node.limits.clients_max.div_ceil(CLIENTS_PER_FAST_LINK),
         }
     }
