@@ -1,7 +1,7 @@
 //! How full a server is, as it tells the stewards, and the guards for repair's sake.
 //!
 //! The answer is in whole percents. What follows lanes is renewed seldom, so a steward that asks often
-//! still cannot see a reader arrive. What follows the disk is always fresh, as is the free room that
+//! still cannot see a reader arrive. What follows the disk or losses is always fresh, as is the free room that
 //! any client may ask for.
 
 use std::{future::ready, sync::Arc, time::Duration};
@@ -50,8 +50,11 @@ pub(crate) fn routes(
     };
     let parts = (holder.clone(), relay.clone());
     let measure = move |node: &Node| repair_means(node, &parts.0, parts.1.lane_rate());
-    let holder = holder.clone();
-    let freshen = move |old| RepairMeans { stored: stored_bytes(&holder), ..old };
+    let parts = (node.clone(), holder.clone());
+    let freshen = move |old: RepairMeans| RepairMeans {
+        stored: stored_bytes(&parts.1),
+        rate: old.rate.max(rate_from_savings(&parts.0)),
+    };
     route::<AskRepairMeans, _>(node.clone(), router, may_ask, measure, freshen);
 }
 
@@ -73,14 +76,21 @@ fn route<C: Call<Reply = Option<T>>, T: Copy + Send + 'static>(
     });
 }
 
+/// What repair has without its savings.
 fn repair_means(node: &Node, holder: &Holder, lane_rate: u64) -> RepairMeans {
     let limits = node.limits;
-    let lane_rate = rounded(lane_rate, limits.bandwidth.unwrap_or(0));
-    let steady = limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate);
-    let saved_percent = node.savings.as_ref().map(Savings::repair_percent);
-    let time = time_for_repair(node.directory.network().grace);
-    let burst = saved_percent.and_then(|it| limits.repair_rate_from_savings(it, time));
-    RepairMeans { stored: stored_bytes(holder), rate: steady.max(burst) }
+    // While links save what they leave of their share, repair cannot have it.
+    let lane_rate = match node.allowance() {
+        Some(allowance) if !allowance.is_overflowing => u64::MAX,
+        _ => rounded(lane_rate, limits.bandwidth.unwrap_or(0)),
+    };
+    let rate = limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate);
+    RepairMeans { stored: stored_bytes(holder), rate }
+}
+
+fn rate_from_savings(node: &Node) -> Option<u64> {
+    let percent = node.savings.as_ref().map(Savings::repair_percent)?;
+    node.limits.repair_rate_from_savings(percent, time_for_repair(node.directory.network().grace))
 }
 
 /// `lane_rate` is the bytes a second that the server has allotted to lanes.

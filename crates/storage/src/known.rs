@@ -33,6 +33,8 @@ pub struct Inquiry<'a> {
 /// Whom to ask about a block.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reach {
+    /// Its first rightful holder.
+    First,
     Rightful,
     /// Its candidates, and the servers that are known to have displaced copies near it.
     Candidates,
@@ -65,6 +67,31 @@ impl<'a> Inquiry<'a> {
                 && let Some((operator, held)) = claims.next().await
             {
                 blocks.retain(|it| operator == source.operator || !held.contains(it));
+            }
+        }
+        blocks
+    }
+
+    /// Those of `blocks` whose stripes the other operators cannot decode without that of `source`.
+    /// The rest could be stored by a decode, for which nobody is charged.
+    pub async fn undecodable_without(
+        &self,
+        mut blocks: BTreeSet<BlockAddress>,
+        source: &Member,
+    ) -> BTreeSet<BlockAddress> {
+        let mut found = BTreeSet::new();
+        for reach in [Reach::First, Reach::Rightful] {
+            let stripes = BTreeSet::from_iter(blocks.iter().map(|it| it.stripe));
+            let unfound = stripes.into_iter().flat_map(columns).filter(|it| !found.contains(it));
+            let mut claims = self.claims(unfound.collect(), reach).await;
+            while !blocks.is_empty()
+                && let Some((operator, held)) = claims.next().await
+            {
+                if operator != source.operator {
+                    found.extend(held);
+                }
+                let count = |stripe| columns(stripe).filter(|it| found.contains(it)).count();
+                blocks.retain(|it| count(it.stripe) < DATA_COLUMNS);
             }
         }
         blocks
@@ -116,6 +143,10 @@ impl<'a> Inquiry<'a> {
         let (roster, mut questions) = (node.directory.current(), BTreeMap::new());
         for address in addresses {
             for holder in match reach {
+                Reach::First => {
+                    let holders = placement::holders(roster.ring(), address.position());
+                    holders.into_iter().take(1).collect()
+                }
                 Reach::Rightful => placement::holders(roster.ring(), address.position()),
                 _ => node.displaced.places(&roster, address.position()),
             } {

@@ -14,8 +14,8 @@ pub type Kind = (&'static str, &'static str);
 pub const REFUSING: Kind = (
     "repair_budget_refusing_alarm",
     "it turns down blocks that only one operator has, since that operator has used up its budget \
-     for copies with no proof of payment. Tell the stewards. If the blocks are real, a restart \
-     renews the budget",
+     for copies with no proof of payment. Tell the stewards. If they say that the blocks are real, \
+     restart this server. If it is over 55% full, add room first",
 );
 /// At the server that offers them.
 pub const REFUSED: Kind = (
@@ -30,13 +30,16 @@ pub const LONE_COPY: Kind = (
 );
 pub const ALL: [Kind; 3] = [REFUSING, REFUSED, LONE_COPY];
 
-pub(super) struct Alarm(Arc<Notify>);
+pub(super) struct Alarm {
+    seen: Arc<Notify>,
+    gauge: Gauge,
+}
 
 impl Alarm {
     pub fn start(node: &Node, registry: &mut Registry, (name, text): Kind) -> Self {
         let (gauge, seen) = (Gauge::<i64>::default(), Arc::new(Notify::new()));
         registry.register(name, format!("1 while {text}"), gauge.clone());
-        let (alarm, lasts) = (Self(seen.clone()), lasts_for(node));
+        let (alarm, lasts) = (Self { seen: seen.clone(), gauge: gauge.clone() }, lasts_for(node));
         node.host.spawn(Pool::Work, async move {
             loop {
                 seen.notified().await;
@@ -51,7 +54,11 @@ impl Alarm {
     }
 
     pub fn raise(&self) {
-        self.0.notify_one();
+        self.seen.notify_one();
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.gauge.get() == 1
     }
 }
 

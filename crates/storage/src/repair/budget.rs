@@ -1,7 +1,8 @@
 //! Bounds what one operator can have stored on its own word (C2).
 //!
-//! A real last copy and an invented one look alike, so both are taken, and charged to the operator
-//! that they come from. The accounts live in memory, and a restart [recalls](super::recall) a part.
+//! A last copy is free if other operators can decode its stripe, as they can after all but the largest
+//! losses. Any other looks like an invented one, so it is charged to the operator that it comes from.
+//! The accounts live in memory, and a restart [recalls](super::recall) a part.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +19,11 @@ use shelf_net::{
 use shelf_node::calls::repair::Charge;
 use tokio::time::{Instant, sleep};
 
-use super::{Repair, alarm, calls::Need};
+use super::{
+    Repair, alarm,
+    calls::Need,
+    machine::{LOSSES_KEPT_FOR, Losses},
+};
 use crate::{holder::calls::Held, known::Inquiry};
 
 /// An operator whose every block is a last copy sends two disks' worth, which is half of this.
@@ -32,6 +37,10 @@ const CHARGES_MIN: usize = 4;
 /// newcomer, so they are asked again after this long.
 const NEWS_TIME: Duration = Duration::from_secs(3);
 const REFILL_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
+/// An operator is left alone if losses may have left it the last copies of one part in this many of
+/// the ring. Below that, hardly one stripe in 500 needs it.
+const ALONE_PARTS: u64 = 8;
+const RING_SAMPLES: u64 = 256;
 
 /// One holder's accounts.
 #[derive(Default)]
@@ -39,6 +48,9 @@ pub(super) struct Budget {
     accounts: BTreeMap<Operator, Account>,
     /// Each operator's limit, and the roster that they were worked out for.
     limits: Option<(Arc<Roster>, BTreeMap<Operator, u64>)>,
+    /// The operators that losses have left alone, and when that was worked out. Their last copies
+    /// may take any room, since P4 comes first.
+    left_alone: Option<(Instant, BTreeSet<Operator>)>,
 }
 
 #[derive(Default)]
@@ -107,6 +119,20 @@ fn charges_that_fill(slots: usize) -> usize {
     slots * DATA_COLUMNS / (COPIES * COLUMNS)
 }
 
+/// The operators that hold a large part of the ring in which two others have lost their holders.
+fn left_alone(roster: &Roster, losses: &Losses) -> BTreeSet<Operator> {
+    let mut samples = BTreeMap::<Operator, u64>::new();
+    for position in (0..RING_SAMPLES).map(|it| it * (u64::MAX / RING_SAMPLES)) {
+        let lost = losses.operators_at(position);
+        for holder in placement::holders(roster.ring(), position) {
+            if lost.iter().filter(|it| **it != holder.operator).count() >= COPIES - 1 {
+                *samples.entry(holder.operator).or_default() += 1;
+            }
+        }
+    }
+    samples.into_iter().filter(|it| it.1 * ALONE_PARTS >= RING_SAMPLES).map(|it| it.0).collect()
+}
+
 type Sums = BTreeMap<Operator, f64>;
 
 impl Budget {
@@ -117,6 +143,11 @@ impl Budget {
             tally.copies += copies as f64;
             tally.refilled_at.get_or_insert_with(Instant::now);
         }
+    }
+
+    fn is_left_alone(&self, operator: &Operator) -> bool {
+        let recent = self.left_alone.as_ref().filter(|it| it.0.elapsed() < LOSSES_KEPT_FOR);
+        recent.is_some_and(|it| it.1.contains(operator))
     }
 }
 
@@ -130,7 +161,13 @@ impl Tally {
 }
 
 impl Repair {
-    /// Charges `source` for the blocks that only its operator has.
+    /// Opens the reserve to the operators that these `losses` have left alone.
+    pub(super) fn allow_for(&self, losses: &Losses, roster: &Roster) {
+        let operators = left_alone(roster, losses);
+        self.budget.lock().left_alone = Some((Instant::now(), operators));
+    }
+
+    /// Charges `source` for the blocks that only its operator has, and no others can decode.
     /// Each block comes with another server that has offered it.
     pub(super) async fn charge(
         &self,
@@ -151,6 +188,7 @@ impl Repair {
             sleep(NEWS_TIME).await;
             alone = inquiry.unseconded(alone, source).await;
         }
+        let alone = inquiry.undecodable_without(alone, source).await;
         if !alone.is_empty() {
             self.first_try_to_recall().await;
         }
@@ -176,10 +214,24 @@ impl Repair {
         }
     }
 
-    /// How many of `wanted` last copies from `source` the budget would cover now.
+    /// How many of `wanted` last copies from `source` are worth fetching. Nearly all real ones turn
+    /// out to be free, so that is all of them while its budget is mostly unused.
     pub(super) fn affordable(&self, source: &ServerId, wanted: usize) -> usize {
         let operator = self.node.directory.current().admitted(source).map(|it| it.operator);
-        operator.map_or(0, |operator| self.draw(operator, wanted, false).0)
+        match operator.filter(|_| wanted > 0) {
+            Some(operator) if self.has_half_left(operator) => wanted,
+            Some(operator) => self.draw(operator, wanted, false).0,
+            None => 0,
+        }
+    }
+
+    fn has_half_left(&self, operator: Operator) -> bool {
+        let (now, budget) = (Instant::now(), &mut *self.budget.lock());
+        let limit = self.limit(budget, operator);
+        let Account { all, in_reserve, .. } = budget.accounts.entry(operator).or_default();
+        [(all, limit), (in_reserve, self.reserve_limit())]
+            .into_iter()
+            .all(|(tally, limit)| 2 * tally.left(now, limit) as u64 > limit)
     }
 
     /// Whether last copies from `source` have lately been turned down.
@@ -217,6 +269,7 @@ impl Repair {
         }
         let open = charges_that_fill(self.holder.room_for_last_copies().0);
         let (now, budget) = (Instant::now(), &mut *self.budget.lock());
+        let open = if budget.is_left_alone(&operator) { wanted } else { open };
         let limit = self.limit(budget, operator);
         let account = budget.accounts.entry(operator).or_default();
         let room = open + account.in_reserve.left(now, self.reserve_limit());

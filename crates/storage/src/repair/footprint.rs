@@ -52,19 +52,19 @@ impl Footprint {
     }
 
     /// Those of the servers that have `role` at `position`. One may be listed twice.
-    pub fn at(&self, position: u64, role: Role) -> Vec<ServerId> {
+    pub fn at(&self, position: u64, role: Role) -> Vec<&Member> {
         let mut found = Vec::new();
-        let is_ours = |id: &ServerId| self.servers.contains(id);
+        let is_ours = |member: &&Member| self.servers.contains(&member.id());
         for ring in self.rings_for(role) {
             match role {
                 Role::Holder => {
                     let holders = placement::holders(ring, position).into_iter();
-                    found.extend(holders.map(Member::id).filter(is_ours));
+                    found.extend(holders.filter(is_ours));
                 }
                 Role::Candidate => {
                     for house in HOLDER_HOUSES {
                         let candidates = ring.candidates(position, house).take(DEPTH);
-                        found.extend(candidates.map(Member::id).filter(is_ours));
+                        found.extend(candidates.filter(is_ours));
                     }
                 }
             }

@@ -21,6 +21,7 @@ mod rate;
 mod recall;
 mod returns;
 mod serve;
+mod shortfall;
 mod survey;
 mod twins;
 
@@ -60,6 +61,7 @@ use self::{
     plan::Delay,
     recall::Recall,
     returns::Returns,
+    shortfall::Shortfall,
 };
 pub use self::{
     budget::bucket,
@@ -99,6 +101,7 @@ pub struct Repair {
     said_full_at: Mutex<Option<Instant>>,
     returns: Mutex<Returns>,
     first_moves: Mutex<FirstMoves>,
+    shortfall: Mutex<Shortfall>,
     keeper_searches: Mutex<jobs::Ration>,
     exposure: Exposure,
     reports: Reports,
@@ -142,6 +145,7 @@ impl Repair {
             said_full_at: Mutex::default(),
             returns: Mutex::new(Returns::new()),
             first_moves: Mutex::default(),
+            shortfall: Mutex::default(),
             keeper_searches: Mutex::default(),
             exposure: Exposure::new(&directory.current()),
             reports: Reports::default(),

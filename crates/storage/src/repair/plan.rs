@@ -182,8 +182,7 @@ impl Group {
             let covered = self.one_per_operator(holders.iter().chain(&walk.expected).copied());
             let willing = walk.vacant.iter().filter(|it| says(it, Possession::Lacks));
             let filled = self.one_per_operator(covered.iter().chain(willing).copied());
-            let wanted = if self.is_sparing { 2 } else { COPIES };
-            let fillers = filled.iter().take(wanted).skip(covered.len());
+            let fillers = filled.iter().take(self.copies_wanted()).skip(covered.len());
             return self.offer_copies(block, &holders, awaiting.chain(fillers).copied().collect());
         };
         let better = self.better_places(&walk, &holders);
@@ -277,6 +276,34 @@ impl Group {
             && self.plan(block) == NextAction::Short
     }
 
+    /// Whether the block has one copy, and all who were offered another have turned it down.
+    pub fn is_refused(&self, block: usize) -> bool {
+        self.copies(block) == 1 && self.is_any(block, State::Offered) && !self.is_expected(block)
+    }
+
+    /// This server's share of the copies that the block lacks. A silent or retiring server's copy is
+    /// not lacking, nor is one that nobody will take. If `is_patient`, one that refused may yet take it.
+    pub fn copies_to_send(&self, block: usize, is_patient: bool) -> f64 {
+        let has_taker = self.is_any(block, State::Accepted)
+            || self.is_any(block, State::Said(Possession::Awaits))
+            || is_patient && self.is_any(block, State::Offered);
+        if !has_taker {
+            return 0.0;
+        }
+        let silent =
+            self.walk(block).expected.iter().filter(|it| self.room(**it).is_none()).count();
+        let copies = self.copies(block).max(1);
+        self.copies_wanted().saturating_sub(copies + silent) as f64 / copies as f64
+    }
+
+    fn copies_wanted(&self) -> usize {
+        if self.is_sparing { 2 } else { COPIES }
+    }
+
+    fn is_any(&self, block: usize, state: State) -> bool {
+        (0..self.candidates.len()).any(|it| self.state(it, block) == Some(state))
+    }
+
     /// What keeps a block that is [short](NextAction::Short) from its copies.
     pub fn delay(&self, block: usize) -> Delay {
         let expected = self.walk(block).expected;
@@ -299,7 +326,7 @@ impl Group {
 
     /// Whether a retiring server says that it has yet to hand the block over.
     pub fn is_retiring(&self, block: usize) -> bool {
-        (0..self.candidates.len()).any(|it| self.state(it, block) == Some(State::Retiring))
+        self.is_any(block, State::Retiring)
     }
 
     /// Whether a candidate that speaks another version may have the blocks.

@@ -1,7 +1,8 @@
 //! Gives repair what P4 needs of the port, ahead of visits, and whatever else is left over.
 //!
 //! Guards and holders each work the need out from the losses in the roster, and from how full disks
-//! are. Nothing that repair or a reader does enters it, so no link's rate follows demand (R7).
+//! are. Nothing that repair or a reader does enters a guard's, so no link's rate follows demand (R7).
+//! A holder goes by its [shortfall](super::shortfall) where the roster does not explain that.
 
 use std::{
     collections::BTreeMap,
@@ -89,12 +90,21 @@ impl Departures {
         self.gone.values().any(|it| it.1 > since)
     }
 
-    /// The seconds that are left of the [`aim`], or enough to outlast the wait for new offers.
-    fn seconds_left(&self, grace: Duration) -> f64 {
-        let passed = self.gone.values().map(|it| it.1.elapsed()).min().unwrap_or_default();
-        let least = (back_off(grace, u32::MAX) * 4 / 3).as_secs_f64().min(aim(grace));
-        (aim(grace) - passed.as_secs_f64()).max(least)
+    /// The time since the last one went.
+    fn passed(&self) -> Duration {
+        self.gone.values().map(|it| it.1.elapsed()).min().unwrap_or_default()
     }
+}
+
+/// The seconds that are left of the [`aim`], or enough to outlast the wait for new offers.
+pub(super) fn seconds_left(passed: Duration, grace: Duration) -> f64 {
+    let least = between_surveys(grace).as_secs_f64().min(aim(grace));
+    (aim(grace) - passed.as_secs_f64()).max(least)
+}
+
+/// A block that is short of copies is surveyed again within this time.
+pub(super) fn between_surveys(grace: Duration) -> Duration {
+    back_off(grace, u32::MAX) * 4 / 3
 }
 
 /// The seconds in which repair aims to end. A shorter grace period shortens them in proportion.
@@ -131,7 +141,7 @@ impl Repair {
                 departures = Departures { roster: node.directory.current(), gone: BTreeMap::new() };
             }
             let pace = departures.pace(node.directory.current(), grace);
-            let need = (pace * (self.store.len() * BLOCK_BYTES) as f64) as u64;
+            let (need, passed) = self.need(pace, departures.passed(), grace);
             let others = [mean as u64, peak];
             // The losses that it found at its start may be old. Savings go only to real ones.
             may_burst |= self.has_had_work(started)
@@ -143,8 +153,10 @@ impl Repair {
             let lasting = self.lasting_burst(need, others, grace).unwrap_or(0).max(rate) as f64;
             let smoothed = usual.map_or(lasting, |it| it + (lasting - it) / 16.0);
             usual = is_large.then_some(smoothed);
-            let blocks = |rate| (rate * departures.seconds_left(grace)) as usize / BLOCK_BYTES + 1;
+            let blocks = |rate| (rate * seconds_left(passed, grace)) as usize / BLOCK_BYTES + 1;
             self.machine.lock().set_rate(Instant::now(), rate, usual.map(blocks));
+            let is_under_way = self.shortfall.lock().is_under_way(Instant::now(), grace);
+            self.machine.lock().send_cap.holds_moves = is_large && is_under_way;
 
             if pace == 0.0 {
                 stored = None;
@@ -162,6 +174,22 @@ impl Repair {
             (mean, peak) = (mean + (others - mean) / 8.0, (others as u64).max(peak - peak / 4));
             sent = now;
         }
+    }
+
+    /// The bytes a second that this holder must move, and the time since the loss was seen.
+    /// The roster's `pace` stands unless the shortfall is well above it, since no read can touch that.
+    fn need(&self, pace: f64, passed: Duration, grace: Duration) -> (u64, Duration) {
+        let now = Instant::now();
+        let to_refill = self.machine.lock().copies_to_refill(now);
+        let mut shortfall = self.shortfall.lock();
+        shortfall.note_to_fetch(now, to_refill, grace);
+        let found = shortfall.pace(now, grace);
+        let expected = pace * self.store.len() as f64;
+        let (blocks, passed) = match OVERHEAD * found.blocks_per_second {
+            blocks if blocks > BURST_MARGIN * expected => (blocks, found.passed),
+            _ => (expected, passed),
+        };
+        ((blocks * BLOCK_BYTES as f64) as u64, passed)
     }
 
     /// What repair may take beside the mean and peak of `others`. Savings are booked for its `need`

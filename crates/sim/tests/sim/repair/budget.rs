@@ -14,7 +14,7 @@ use shelf_sim::cluster::Census;
 use super::{one_operator::leave_with_one, *};
 
 /// Gives a holder the least budget, and more blocks of its own than that covers.
-async fn with_a_spender(world: &World) -> Cluster {
+pub async fn with_a_spender(world: &World) -> Cluster {
     let cluster = settled(world, ClusterSpec::default()).await;
     let (spender, mut rng) = (&cluster.servers[1], world.rng());
     assert_eq!(cluster.order(Order::Admit(Member { points: 4, ..spender.member })).await, 3);
@@ -137,7 +137,9 @@ fn two_servers_of_one_operator_do_not_second_each_other() {
         let pair = [&cluster.servers[1], &cluster.servers[7]];
         assert_eq!(pair[0].member.operator, pair[1].member.operator);
         for stripe in (0..6).map(|_| Stripe::padded(&[], &rng.random())) {
-            let blocks = Vec::from_iter((0..COLUMNS as u8).map(|it| stripe.block(it, Stamp::NONE)));
+            // With any more columns, the others could decode the stripe, and those would be free.
+            let columns = 0..DATA_COLUMNS as u8;
+            let blocks = Vec::from_iter(columns.map(|it| stripe.block(it, Stamp::NONE)));
             pair.iter().for_each(|it| it.store().put(&blocks).unwrap());
         }
         // So that offers wait in line, and meet there.
@@ -148,9 +150,6 @@ fn two_servers_of_one_operator_do_not_second_each_other() {
         sleep(P4 / 6).await;
         assert_eq!(cluster.census().under_replicated(), 0);
         let charged = cluster.metric("repair_charged_blocks") as usize;
-        // Once 16 columns have been charged for, another may be decoded before it is pulled.
-        let decoded = cluster.metric("repair_stripes_decoded") as usize;
-        println!("{charged} charged, {decoded} decoded");
-        assert!(charged + decoded >= 6 * COLUMNS, "only {charged} were charged");
+        assert!(charged >= 6 * DATA_COLUMNS, "only {charged} were charged");
     });
 }

@@ -10,6 +10,7 @@ mod first_moves;
 mod gathering;
 mod growth;
 mod healing;
+mod last_copies;
 mod late_losses;
 mod old_proofs;
 mod one_house;

@@ -2,8 +2,12 @@
 
 use futures::future::join_all;
 use shelf_format::BLOCK_BYTES;
-use shelf_net::lane::Lane;
-use shelf_server::savings::{Levels, STEPS, SavingsFile};
+use shelf_net::{lane::Lane, rpc::Peers};
+use shelf_server::{
+    savings::{Levels, STEPS, SavingsFile},
+    steward::Order,
+    usage::AskRepairMeans,
+};
 
 use super::*;
 
@@ -57,6 +61,85 @@ fn b3460_a_tenth_is_repaired_in_time_at_the_real_ratio_of_port_to_plan() {
         let cluster = on_plans_with(&world, A_WEEK, REAL_PORT_TIMES).await;
         cluster.servers[1..3].iter().for_each(SimServer::kill);
         heals_within(&cluster, P4 / TIMES).await;
+    });
+}
+
+#[test]
+fn b5004_so_is_a_tenth_that_comes_back_empty_at_once_or_in_mid_repair() {
+    crate::in_parallel([0, 35], |&seconds_down| {
+        World::run(1, async |world| {
+            let cluster = on_plans(&world, A_WEEK).await;
+            let (tenth, down) = (&cluster.servers[1..3], Duration::from_secs(seconds_down));
+            tenth.iter().for_each(SimServer::wipe);
+            sleep(down).await;
+            tenth.iter().for_each(SimServer::restart);
+            heals_within(&cluster, P4 / TIMES - down).await;
+        });
+    });
+}
+
+#[test]
+fn b5004_so_is_a_tenth_that_comes_back_with_old_disks() {
+    World::run(1, async |world| {
+        let cluster = on_plans(&world, A_WEEK).await;
+        for holder in &cluster.servers[1..3] {
+            let newer = blocks(&cluster).skip(100 * COLUMNS);
+            holder.store().remove_all(&Vec::from_iter(newer)).unwrap();
+            holder.restart();
+        }
+        heals_within(&cluster, P4 / TIMES).await;
+    });
+}
+
+#[test]
+fn b5004_so_is_a_tenth_that_was_revoked_before_the_others_restarted() {
+    World::run(1, async |world| {
+        // A start leaves calls no savings. At a lower rate, one block would outlast their timeouts.
+        let cluster = on_plans_with(&world, A_WEEK, 4).await;
+        for holder in &cluster.servers[1..3] {
+            holder.kill();
+            assert_eq!(cluster.order(Order::Revoke(holder.id())).await, 3);
+        }
+        sleep(PROMPT / 3).await;
+        Vec::from_iter(cluster.running()).into_iter().for_each(SimServer::restart);
+        // The first sweep takes as long as it does at full size.
+        heals_within(&cluster, P4 / TIMES + PROMPT).await;
+    });
+}
+
+#[test]
+fn savings_are_spent_no_more_once_the_lost_holders_are_back_with_their_blocks() {
+    World::run(1, async |world| {
+        let cluster = on_plans(&world, Levels { repair: STEPS / 2, links: 0 }).await;
+        cluster.servers[1..3].iter().for_each(SimServer::kill);
+        sleep(cluster.plan.grace + PROMPT).await;
+        cluster.servers[1..3].iter().for_each(SimServer::restart);
+        sleep(2 * PROMPT).await;
+        let before = cluster.metric("savings_repair_percent");
+        sleep(P4 / 6).await;
+        assert!(cluster.metric("savings_repair_percent") >= before);
+    });
+}
+
+#[test]
+fn b5220_a_holder_says_what_repair_can_have_now_and_not_before_its_savings_were_spent() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { seed_stripes: 40, slots: 700, ..Default::default() };
+        let (steady, port) = (20_000, 1_000_000);
+        let cluster = Cluster::start_with_plans(&world, plan, |_| Some(steady), |_| Some(port));
+        let (guard, holder) = (&cluster.servers[0], &cluster.servers[1]);
+        let peers = Peers::new(guard.machine.host(), guard.id());
+        let rate = async || {
+            let means = peers.call(&holder.member.contact, &AskRepairMeans, PROMPT).await;
+            means.unwrap().unwrap().rate.unwrap()
+        };
+        assert_eq!(rate().await, steady / 4);
+        holder.restart_with_savings(Levels { repair: 2, links: 0 }).await;
+        sleep(2 * PROMPT).await;
+        let before = rate().await;
+        cluster.servers[2].kill();
+        sleep(P4 / TIMES).await;
+        assert!(rate().await < before);
     });
 }
 

@@ -38,13 +38,14 @@ impl Repair {
         self.metrics.rounds.inc_by((!groups.is_empty()).into());
         let groups = self.survey(groups, Group::plan).await;
         self.audit_outliers(&groups).await;
+        self.offer_refused_again(&groups).await;
         let conclude = move |repair: &Self| {
             let (mut surveyed, mut twins) =
                 (Surveyed { postponed, ..Surveyed::default() }, Vec::new());
             for (group, attempt) in groups.iter().zip(attempts) {
                 repair.note_spread(group);
                 repair.note_first_moves(group);
-                repair.conclude(group, attempt, &mut surveyed);
+                repair.conclude(group, now, attempt, &mut surveyed);
                 twins.extend(repair.kept_twins(group).into_iter().map(|it| (it, attempt)));
             }
             (surveyed, twins, Vec::from_iter(groups.iter().flat_map(stranded)))
@@ -155,19 +156,22 @@ impl Repair {
         group
     }
 
-    fn conclude(&self, group: &Group, attempt: Attempt, surveyed: &mut Surveyed) {
+    fn conclude(&self, group: &Group, began: Instant, attempt: Attempt, surveyed: &mut Surveyed) {
         surveyed.blocks += group.positions.len();
         let (mut is_short, mut is_settled, mut kept_until) = (false, true, None);
+        let grace = self.node.directory.network().grace;
         // The loss was a grace period old when the first survey saw it.
-        let allowed = REPAIR_DEADLINE.saturating_sub(self.node.directory.network().grace);
+        let allowed = REPAIR_DEADLINE.saturating_sub(grace);
         let is_late =
             attempt.short_since.is_some_and(|at| at.elapsed() >= allowed.max(REPAIR_DEADLINE / 2));
         let mut delay = Delay::Copying;
+        let mut to_send = 0.0;
         for run in group.runs() {
             let NextAction::Kept { provers, is_moving } = group.plan(run.start) else {
                 // A copy that is put off is not overdue.
                 is_short |= !group.is_sparing || group.holders(run.start).len() < 2;
                 is_settled = false;
+                to_send += run.len() as f64 * group.copies_to_send(run.start, !is_late);
                 delay = delay.max(group.delay(run.start));
                 if is_late && group.copies(run.start) < 2 {
                     self.lone_copy.raise();
@@ -193,6 +197,7 @@ impl Repair {
                 surveyed.surplus.push(Surplus { positions, provers });
             }
         }
+        self.shortfall.lock().note_to_send(began, &group.range, to_send, grace);
         if delay == Delay::NoPlace {
             self.cramped.lock().insert(group.range.clone());
         } else if is_settled {

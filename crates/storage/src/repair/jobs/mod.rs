@@ -5,6 +5,7 @@ mod fetch;
 mod keepers;
 mod outliers;
 mod parked;
+mod refused;
 mod reports;
 mod review;
 mod scrub;

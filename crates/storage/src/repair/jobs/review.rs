@@ -46,6 +46,9 @@ impl Repair {
         if !joined.is_empty() {
             self.first_moves.lock().forget();
         }
+        if joined.iter().any(|it| old.admitted(it).is_some() && old.member(it).is_none()) {
+            self.shortfall.lock().count_again(now, self.node.directory.network().grace);
+        }
         let holders = HOLDER_HOUSES.iter().flat_map(|house| new.house(*house));
         let rezoned =
             holders.filter(|now| old.member(&now.id()).is_some_and(|it| it.zone != now.zone));
@@ -60,6 +63,7 @@ impl Repair {
             changed.insert(0..=u64::MAX);
         }
         self.forget_spread(&changed);
+        self.allow_for(&losses, &new);
         let risk = Risk::of(&losses, now, self.store.len(), self.store.unread());
         Event::Reviewed { changed, losses, risk }
     }

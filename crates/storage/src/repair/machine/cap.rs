@@ -22,6 +22,8 @@ pub struct Cap(TokenBucket);
 
 /// Gives out the sending side of the cap, in the order of asking.
 pub struct SendCap {
+    /// Set while a large repair needs all of the cap, idle moments included.
+    pub holds_moves: bool,
     cap: Cap,
     moves_wait_until: Instant,
 }
@@ -75,7 +77,7 @@ impl Cap {
 impl SendCap {
     /// `None` is no cap.
     pub fn new(now: Instant, bytes_per_second: Option<u64>) -> Self {
-        Self { cap: Cap::new(now, bytes_per_second), moves_wait_until: now }
+        Self { holds_moves: false, cap: Cap::new(now, bytes_per_second), moves_wait_until: now }
     }
 
     pub fn set_rate(&mut self, bytes_per_second: u64) {
@@ -98,7 +100,7 @@ impl SendCap {
     ) -> (usize, Instant) {
         let available = self.cap.available(now);
         let count = blocks.min(match need {
-            Need::Move if now < self.moves_wait_until => 0,
+            Need::Move if self.holds_moves || now < self.moves_wait_until => 0,
             Need::Move => available,
             _ => available.max(self.cap.blocks_in(TURN)).max(1),
         });

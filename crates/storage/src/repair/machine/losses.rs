@@ -6,13 +6,13 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use rangemap::RangeInclusiveSet;
-use shelf_net::{identity::ServerId, placement::COPIES};
+use shelf_net::{identity::ServerId, placement::COPIES, roster::Operator};
 use tokio::time::Instant;
 
 use crate::repair::footprint::{Footprint, Role};
 
 /// Losses further apart than this are repaired one by one, and cannot add up to a lost block.
-const LOSSES_KEPT_FOR: Duration = Duration::from_secs(3600);
+pub const LOSSES_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// Each keeps rings alive, which can take megabytes.
 const LOSSES_MAX: usize = 8;
 /// A search that is expected to read fewer labels than this is always worth making.
@@ -79,6 +79,11 @@ impl Losses {
     /// When `server` was last lost.
     pub fn last_of(&self, server: &ServerId) -> Option<Instant> {
         self.0.iter().rfind(|it| it.footprint.servers.contains(server)).map(|it| it.last_at)
+    }
+
+    /// The operators that have lost a holder of `position`.
+    pub fn operators_at(&self, position: u64) -> BTreeSet<Operator> {
+        self.all().flat_map(|it| it.at(position, Role::Holder)).map(|it| it.operator).collect()
     }
 
     pub fn forget_old(&mut self, now: Instant) {
@@ -151,9 +156,9 @@ impl Danger {
     }
 
     fn has_lost_three(&self, position: u64, role: Role) -> bool {
-        let lost = |footprint: &Footprint| footprint.at(position, role);
-        self.losses.since(self.since).any(|it| !lost(it).is_empty())
-            && BTreeSet::from_iter(self.losses.all().flat_map(lost)).len() >= COPIES
+        let lost = self.losses.all().flat_map(|it| it.at(position, role));
+        self.losses.since(self.since).any(|it| !it.at(position, role).is_empty())
+            && BTreeSet::from_iter(lost.map(|it| it.id())).len() >= COPIES
     }
 
     /// Takes in what an `earlier` one covers.

@@ -31,7 +31,7 @@ use tokio::time::Instant;
 
 pub use self::{
     cap::{Cap, SendCap},
-    losses::{Losses, Ranges, Risk, SearchStep},
+    losses::{LOSSES_KEPT_FOR, Losses, Ranges, Risk, SearchStep},
     messages::*,
     queue::{Capacity, Delivery, Fetch, FetchQueue},
     routines::{SCRUB_STEP_BLOCKS, Sweep, Swept},
@@ -101,6 +101,8 @@ pub struct Machine {
     searches: Searches,
     suspects: Suspects,
     damaged: Vec<u64>,
+    /// When this server last found that it has lost blocks.
+    lacked_at: Option<Instant>,
     sweep: Sweep,
     scrub: Scrub,
     /// Whether guards still have blocks from version 0.2. `None` until one has said.
@@ -136,6 +138,7 @@ impl Machine {
             searches: Searches::default(),
             suspects: Suspects::default(),
             damaged: Vec::new(),
+            lacked_at: None,
             sweep: Sweep::first(me, roster.clone()),
             scrub: Scrub::first(now, &mut rng),
             are_guards_draining: None,
@@ -238,6 +241,7 @@ impl Machine {
             }
             Event::Swept(swept) => {
                 if swept.lacks_blocks {
+                    self.lacked_at = Some(now);
                     self.timers.request(Duty::Announce, now);
                 }
                 let pause = self.sweep.advance(&swept, &mut self.rng);
@@ -255,6 +259,7 @@ impl Machine {
             Event::ReportedDamage { is_still_missing } => {
                 self.timers.finish(Duty::ReportDamage, None);
                 if is_still_missing {
+                    self.lacked_at = Some(now);
                     self.timers.request(Duty::Announce, now);
                 }
             }
@@ -308,6 +313,13 @@ impl Machine {
     pub fn patience(&self, now: Instant) -> Duration {
         let is_idle = now > self.send_cap.busy_until() + IDLE_AFTER;
         if is_idle { fetch_within(self.grace) } else { REPAIR_DEADLINE }
+    }
+
+    /// The missing copies that it has promised to fetch, if it has lately lost blocks itself.
+    /// Offers alone show no loss, since anyone can make them up.
+    pub fn copies_to_refill(&self, now: Instant) -> usize {
+        let is_refilling = self.lacked_at.is_some_and(|at| now < at + LOSSES_KEPT_FOR);
+        if is_refilling { self.queue.missing() } else { 0 }
     }
 
     /// How many ranges wait for a survey.

@@ -144,6 +144,11 @@ impl FetchQueue {
         self.offers.blocks.len()
     }
 
+    /// The blocks that must be received to make the missing copies.
+    pub fn missing(&self) -> usize {
+        self.offers.load.missing()
+    }
+
     /// Whether it has lately turned blocks away.
     pub fn is_crowded(&self, now: Instant) -> bool {
         self.turned_away_at.is_some_and(|at| now < at + CROWDED_FOR)
