@@ -22,7 +22,8 @@ const MISSING_ALLOWED_MIN: usize = 3;
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Missing(pub BTreeSet<Tag>);
 
-/// To a steward: "I have lost blocks, and cannot tell which. Tell the other holders."
+/// To a steward: "I have lost blocks, and cannot tell which. Tell the other servers."
+/// A holder that tells them itself makes the same call to guards.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReportLoss {
     /// Whether the caller has started on an empty disk, and so has lost its spare copies too.

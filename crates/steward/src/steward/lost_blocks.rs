@@ -1,4 +1,4 @@
-//! Passes on to every holder which others have lost blocks.
+//! Passes on to every server which holders have lost blocks.
 //!
 //! A steward has a connection to each holder anyway. Without it, each wiped holder would have to
 //! dial all the others.
@@ -64,7 +64,7 @@ impl Shared {
             (reports.after(*told), reports.count)
         };
         if !news.0.is_empty()
-            && is_holder(&self.directory.current(), &peer.id)
+            && self.directory.current().member(&peer.id).is_some()
             && self.peers.call(peer, &news, TELL_TIMEOUT).await.is_ok()
         {
             *told = count;

@@ -1,5 +1,5 @@
 //! Lets every holder know that one has lost blocks. Its co-holders would not be enough, since a
-//! block that lost all its copies has none.
+//! block that lost all its copies has none. Guards hear of an emptied disk too, so that visits give way.
 //!
 //! In a large fleet the stewards carry the news, so that no holder dials all the others.
 
@@ -14,7 +14,7 @@ use futures::future::join_all;
 use shelf_net::{
     identity::ServerId,
     placement::HOLDER_HOUSES,
-    roster::{Member, SERVERS_MAX},
+    roster::{House, Member, SERVERS_MAX},
     rpc::Router,
 };
 use shelf_node::{
@@ -58,7 +58,7 @@ impl Repair {
         let report = ReportLoss { was_emptied };
         let is_small = stagger::window(&self.node.directory.current()) == Duration::ZERO;
         if is_small || !self.tell_stewards(report).await {
-            self.tell_holders(report).await;
+            futures::join!(self.tell_holders(report), self.tell_guards(report));
         }
         sleep(self.node.directory.network().grace / 2).await;
         Event::Announced
@@ -89,6 +89,12 @@ impl Repair {
         }
     }
 
+    async fn tell_guards(&self, report: ReportLoss) {
+        let roster = self.node.directory.current();
+        let guards = roster.house(House::Guard).iter().filter(|_| report.was_emptied);
+        each(guards, |guard| self.peers.call(&guard.contact, &report, CALL_TIMEOUT)).await;
+    }
+
     async fn tell(&self, peer: ServerId, report: ReportLoss) -> Option<()> {
         self.call(peer, &Refill).await?;
         if report.was_emptied {
@@ -103,6 +109,11 @@ impl Repair {
             repair.hear(peer, news);
             ready(())
         });
+        let repair = self.clone();
+        router.route::<ReportLoss>(move |peer, report| {
+            repair.give_way_to(peer, report);
+            ready(false)
+        });
     }
 
     fn hear(&self, steward: ServerId, mut news: Reported) {
@@ -114,6 +125,10 @@ impl Repair {
         news.0.retain(|(holder, _)| roster.admitted(holder).is_some());
         let Reported(agreed) = self.hearsay.lock().add(steward, news, network.majority());
         for (holder, report) in agreed {
+            if self.node.house() == Some(House::Guard) {
+                self.give_way_to(holder, report);
+                continue;
+            }
             self.handle(Event::PeerWiped(holder));
             if let Some(spares) = Spares::of(&self.holder).filter(|_| report.was_emptied) {
                 spares.note_emptied(holder);

@@ -25,7 +25,7 @@ mod shortfall;
 mod survey;
 mod twins;
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -102,6 +102,8 @@ pub struct Repair {
     returns: Mutex<Returns>,
     first_moves: Mutex<FirstMoves>,
     shortfall: Mutex<Shortfall>,
+    /// At a guard, when each holder said that its disk was emptied. The roster bounds it.
+    emptied: Mutex<BTreeMap<ServerId, Instant>>,
     keeper_searches: Mutex<jobs::Ration>,
     exposure: Exposure,
     reports: Reports,
@@ -146,6 +148,7 @@ impl Repair {
             returns: Mutex::new(Returns::new()),
             first_moves: Mutex::default(),
             shortfall: Mutex::default(),
+            emptied: Mutex::default(),
             keeper_searches: Mutex::default(),
             exposure: Exposure::new(&directory.current()),
             reports: Reports::default(),

@@ -1,7 +1,7 @@
 //! Gives repair what P4 needs of the port, ahead of visits, and whatever else is left over.
 //!
-//! Guards and holders each work the need out from the losses in the roster, and from how full disks
-//! are. Nothing that repair or a reader does enters a guard's, so no link's rate follows demand (R7).
+//! Guards and holders each work the need out from the holders that are gone or emptied, and from how
+//! full disks are. Nothing that repair or a reader does enters a guard's, so no link's rate follows demand (R7).
 //! A holder goes by its [shortfall](super::shortfall) where the roster does not explain that.
 
 use std::{
@@ -17,7 +17,10 @@ use shelf_net::{
     placement::HOLDER_HOUSES,
     roster::{House, Member, POINTS_USUAL, Roster},
 };
-use shelf_node::{Limits, Node, calls::usage::AskRepairMeans};
+use shelf_node::{
+    Limits, Node,
+    calls::{repair::ReportLoss, usage::AskRepairMeans},
+};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -36,6 +39,8 @@ const BURST_MARGIN: f64 = 1.5;
 const ASKED: usize = 9;
 /// Within this of its start, a server hears what it has missed.
 const CATCHING_UP: Duration = Duration::from_secs(30);
+/// A guard gives way to one holder's word only this often, since that costs a liar nothing.
+const EMPTIED_BELIEVED_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 /// The time that P4 leaves for repair, once the grace period has passed.
 pub fn time_for_repair(grace: Duration) -> Duration {
@@ -73,15 +78,25 @@ impl Departures {
     }
 
     /// The share of its blocks that a holder should send each second.
-    fn pace(&mut self, roster: Arc<Roster>, grace: Duration) -> f64 {
+    fn pace(
+        &mut self,
+        roster: Arc<Roster>,
+        emptied: &BTreeMap<ServerId, Instant>,
+        grace: Duration,
+    ) -> f64 {
         let (old, time) = (std::mem::replace(&mut self.roster, roster), time_for_repair(grace));
         let Self { roster, gone } = self;
         if !Arc::ptr_eq(&old, roster) {
             gone.extend(holders(&old).map(|it| departure(&old, it)));
         }
         gone.retain(|id, (_, at)| roster.member(id).is_none() && at.elapsed() < time);
-        let lost = gone.values().map(|it| u64::from(it.0)).sum();
-        let left = holders(roster).map(|it| u64::from(roster.ring().tenth().points_of(it))).sum();
+        let mut lost = gone.values().map(|it| u64::from(it.0)).sum();
+        let mut left = 0;
+        for holder in holders(roster) {
+            let is_empty = emptied.get(&holder.id()).is_some_and(|at| at.elapsed() < time);
+            let points = u64::from(roster.ring().tenth().points_of(holder));
+            if is_empty { lost += points } else { left += points }
+        }
         share_to_send(lost, left) / aim(grace)
     }
 
@@ -140,7 +155,7 @@ impl Repair {
             if is_guard && started.elapsed() < CATCHING_UP.min(grace / 2) {
                 departures = Departures { roster: node.directory.current(), gone: BTreeMap::new() };
             }
-            let pace = departures.pace(node.directory.current(), grace);
+            let pace = departures.pace(node.directory.current(), &self.emptied.lock(), grace);
             let (need, passed) = self.need(pace, departures.passed(), grace);
             let others = [mean as u64, peak];
             // The losses that it found at its start may be old. Savings go only to real ones.
@@ -173,6 +188,18 @@ impl Repair {
             // Reads come in bursts, so what is merely idle is given up at once, and taken slowly.
             (mean, peak) = (mean + (others - mean) / 8.0, (others as u64).max(peak - peak / 4));
             sent = now;
+        }
+    }
+
+    /// Has a guard count an emptied holder as lost. A newcomer is empty too, and has lost nothing.
+    pub(super) fn give_way_to(&self, holder: ServerId, report: ReportLoss) {
+        let roster = self.node.directory.current();
+        let has_lost_all =
+            report.was_emptied && roster.admitted(&holder).is_some() && !roster.is_new(&holder);
+        if has_lost_all && self.node.house() == Some(House::Guard) {
+            let mut emptied = self.emptied.lock();
+            emptied.retain(|_, at| at.elapsed() < EMPTIED_BELIEVED_EVERY);
+            emptied.entry(holder).or_insert_with(Instant::now);
         }
     }
 

@@ -39,6 +39,11 @@ impl Returns {
         }
     }
 
+    /// For when holders have been lost. A copy that then comes again shows no bad route.
+    pub fn forget_removals(&mut self) {
+        self.removed_at_once.truncate(0);
+    }
+
     /// Whether the copy stays although it is surplus.
     pub fn keeps(&mut self, position: u64) -> bool {
         self.returned.get(&position).is_some()

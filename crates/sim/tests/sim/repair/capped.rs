@@ -121,7 +121,7 @@ fn repair_takes_over_half_of_an_idle_port() {
 
 /// K16. Disks and ports are as at full size, and times are a fifteenth. Gives what guards lend in
 /// each 5 s after the loss of a tenth.
-fn heals_beside_visitors(are_busy: bool) -> Vec<f64> {
+fn heals_beside_visitors(are_busy: bool, lose: fn(&SimServer)) -> Vec<f64> {
     World::run(1, async |world| {
         // Publishes may fill 2,080 of these slots, and the seeds take about 1,950.
         let plan =
@@ -137,7 +137,7 @@ fn heals_beside_visitors(are_busy: bool) -> Vec<f64> {
         let lent =
             || cluster.house(House::Guard).map(|it| it.metric("fast_start_rate_bytes")).sum();
         let mut loans = vec![lent()];
-        cluster.servers[1..3].iter().for_each(SimServer::kill);
+        cluster.servers[1..3].iter().for_each(lose);
         let read = async |visitor: &SimClient| loop {
             match are_busy {
                 true => assert!(visitor.fetch_bytes(&key).await.unwrap() == content),
@@ -163,9 +163,41 @@ fn heals_beside_visitors(are_busy: bool) -> Vec<f64> {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn repair_comes_ahead_of_visits_whatever_they_fetch() {
-    let [busy, idle] = [true, false].map(heals_beside_visitors);
+    let [busy, idle] = [true, false].map(|it| heals_beside_visitors(it, SimServer::kill));
     assert!(busy[0] > 1e6 && busy[12] == 0.0, "{busy:?}");
     assert_eq!(busy, idle);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b5004_so_does_the_refill_of_holders_that_were_wiped() {
+    let loans = heals_beside_visitors(true, |holder| {
+        holder.wipe();
+        holder.restart();
+    });
+    assert!(loans[0] > 1e6 && loans[12] == 0.0, "{loans:?}");
+}
+
+#[test]
+fn k16_a_visitor_who_comes_during_a_large_repair_is_lent_nothing_until_its_time_is_over() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { seed_stripes: 200, slots: 3000, ..Default::default() };
+        let port = |index| Some(if index % 3 == 0 { 2_000_000 } else { 250_000 });
+        let cluster = Cluster::start_uneven(&world, plan, port);
+        sleep(plan.grace).await;
+        cluster.servers[1].kill();
+        sleep(plan.grace + PROMPT).await;
+        let is_lent_to = async |secret| {
+            let visitor = cluster.visitor(world.machine(None), Lane::Reader, None, [secret; 32]);
+            visitor.ready().await;
+            let is_visit = visitor.carrier().visit().is_some();
+            visitor.machine.kill();
+            is_visit
+        };
+        assert!(!is_lent_to(1).await);
+        sleep(P4).await;
+        assert!(is_lent_to(2).await);
+    });
 }
 
 #[test]

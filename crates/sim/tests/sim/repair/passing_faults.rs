@@ -123,3 +123,18 @@ fn b1802_spent_tokens_that_could_not_be_read_at_a_start_are_remembered_once_they
         assert_eq!(holder.metric("witness_spent_tokens"), 1.0);
     });
 }
+
+/// Its stand-ins' copies are surplus as soon as they have come, and then come again.
+#[test]
+fn b5221_a_holder_that_keeps_dropping_out_leaves_no_surplus_behind() {
+    World::run(1, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        for _ in 0..2 {
+            cluster.servers[1].kill();
+            heals_within(&cluster, 4 * PROMPT).await;
+            cluster.servers[1].restart();
+            sleep(4 * PROMPT).await;
+        }
+        assert_in_place(&cluster);
+    });
+}

@@ -34,6 +34,7 @@ impl Repair {
         let left = BTreeSet::from_iter(changed_holders(&old, &new).map(Member::id));
         for (lost, roster) in [(left, &old), (BTreeSet::from_iter(wiped), &new)] {
             if !lost.is_empty() {
+                self.returns.lock().forget_removals();
                 let rings = orphans::rings_of_present(roster, |it| lost.contains(&it.id()));
                 let footprint = Footprint::of_holders(lost, rings).with_candidates();
                 changed.extend(self.blocks_in(&footprint));
