@@ -79,3 +79,7 @@ So what is left loses no block. It is room: a flood can take 6 of the 40 slots i
 Tried: recalling the whole budget after a restart (9787aad0), which left 154 real blocks short, since a restart is the only way to let an honest operator's last copies in.
 Not tried: the order that forgives an operator. It needs a new signed entry in the roster, which stewards on 0.7 must pass on during an upgrade, a command, and holders that clear an account once for each such order.
 The full recall must not land before it, since that would trade room for real blocks. The roster's format was already settled for this release, so both are left out.
+
+## After B5002
+
+[Most real last copies are now free](../free-last-copies.md), so a restart is needed far more seldom. It is still the only way to let in a real stripe that one operator has nearly all of, past that operator's budget. P4 comes first, so the full recall was not tried again, and B551 stays open.

@@ -133,3 +133,23 @@ So the miss is not only the load's. These runs came before `sprint` was slowed a
 Neither is enough alone for a sure pass, and nothing was changed. Lending less changes links' rates, so its hiding must be scored first.
 
 **To try.** End all loans while repair needs over a third of the port, and let no move start anywhere until the aim has passed.
+
+## Why loans came back
+
+**Trace.** In the simulator, with the hardware of `repair.py visited`, guards planned no room for visits and still lent 230 to 790 KB/s in all. A guard gave every newcomer the lowest step if it had room itself, and ended that only at the next mark.
+
+**Fix.** Once repair needs over half of the holders' ports, guards lend nothing, to newcomers either. That follows only from losses, so no link's rate follows demand. A holder also sends no move while it has a large repair and its surveys still find copies missing.
+
+| Simulated, one seed; P4 allows 360 s | Repair | Blocks sent | Visitors' 300 KB: median, worst |
+|---|---|---|---|
+| Three files, which couriers cache | 310 s | 24,574 | 9.6 s, 18 s |
+| **The same, with the fix** | **300 s** | 23,469 | 9.7 s, 18 s |
+| No cache | 350 s | 24,464 | 11.6 s, 28 s |
+
+The two changes were not measured apart.
+
+**Cost.** For 25 minutes after such a loss, visitors have only their steady lanes. Retirements and growth wait for the repair.
+
+**Left.** The simulator did not show the miss, and the real script was not run again. So K16 stays open.
+
+**Test.** `capped::k16_a_visitor_who_comes_during_a_large_repair_…`, which fails without the fix.
