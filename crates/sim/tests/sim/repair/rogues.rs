@@ -35,13 +35,15 @@ fn pull(positions: Vec<u64>) -> Pull {
 /// Makes the same call to every other server, again and again.
 fn pester<C: Call + Sync>(node: &Arc<Node>, pause: Duration, call: C) {
     let call = Arc::new(call);
-    for peer in node
-        .directory
-        .current()
-        .members()
-        .filter(|it| it.id() != node.id && it.house != House::Guard)
-    {
-        let (own, peer, call) = (node.clone(), peer.contact, call.clone());
+    pester_each(node, pause, |_| call.clone());
+}
+
+/// The same, with a call for each server, by its number among the others.
+fn pester_each<C: Call + Sync>(node: &Arc<Node>, pause: Duration, call: impl Fn(usize) -> Arc<C>) {
+    let roster = node.directory.current();
+    let others = roster.members().filter(|it| it.id() != node.id && it.house != House::Guard);
+    for (number, peer) in others.enumerate() {
+        let (own, peer, call) = (node.clone(), peer.contact, call(number));
         node.host.spawn(Pool::Work, async move {
             loop {
                 let _ = own.peers.call(&peer, &*call, CALL_TIMEOUT).await;
@@ -359,15 +361,17 @@ const LEFT_BY_PUBLISHES: usize = 90;
 /// A rogue offers invented blocks for `time` to a network with so much `room`, and a holder is lost.
 /// Returns the least room that was free before that, and how many saved blocks stay short.
 fn after_a_flood_of(time: Duration, room: usize, seed: u64) -> (usize, usize) {
-    after_a_flood_and_restarts(time, room, seed, 0)
+    after_a_flood_and_restarts(time, room, seed, 0, 1)
 }
 
 /// The same, where the other holders all restart so many times, and the flood goes on.
+/// With several `parts`, holders are offered different blocks, so that no two are charged for one.
 fn after_a_flood_and_restarts(
     time: Duration,
     room: usize,
     seed: u64,
     restarts: usize,
+    parts: usize,
 ) -> (usize, usize) {
     World::run(seed, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
@@ -395,8 +399,10 @@ fn after_a_flood_and_restarts(
         rogue(&cluster).restart_answering(|node, router| {
             let store = rogue(&cluster).store();
             answer_surveys(router, move |position| store.contains_at(position));
-            let offers = invented.keys().map(|position| (*position, Need::SecondCopy));
-            pester(node, Duration::from_secs(1), Supply(offers.collect()));
+            pester_each(node, Duration::from_secs(1), |number| {
+                let part = invented.keys().skip(number % parts).step_by(parts);
+                Arc::new(Supply(part.map(|position| (*position, Need::SecondCopy)).collect()))
+            });
             let block = invented.values().next().unwrap().clone();
             pester(
                 node,
@@ -449,11 +455,18 @@ fn b551_it_cannot_take_the_room_that_saved_blocks_need() {
 }
 
 #[test]
+fn b551_nor_by_offering_each_holder_other_blocks() {
+    let flood = |seed: &u64| after_a_flood_and_restarts(P4 / 6, LEFT_BY_PUBLISHES, *seed, 0, 7);
+    let outcomes = crate::in_parallel(13..18, flood);
+    assert!(outcomes.iter().all(|(least, short)| *least >= 40 && *short == 0), "{outcomes:?}");
+}
+
+#[test]
 #[should_panic(expected = "B551:")]
 fn known_bug_b551_nor_in_a_network_that_an_older_version_has_filled() {
     // It shows on some seeds, not all.
     for seed in 13..18 {
-        let (least, short) = after_a_flood_of(P4 / 6, LEFT_BY_0_7, seed);
+        let (least, short) = after_a_flood_and_restarts(P4 / 6, LEFT_BY_0_7, seed, 0, 7);
         assert!(least >= 40 && short == 0, "B551: {least} free slots, and {short} blocks short");
     }
 }
@@ -466,7 +479,7 @@ fn b551_nor_does_a_flood_that_outlasts_every_deadline_leave_a_saved_block_short(
 
 #[test]
 fn b551_nor_do_restarts_of_the_holders_renew_its_allowance() {
-    let (least, short) = after_a_flood_and_restarts(P4 / 6, LEFT_BY_PUBLISHES, 16, 4);
+    let (least, short) = after_a_flood_and_restarts(P4 / 6, LEFT_BY_PUBLISHES, 16, 4, 1);
     assert!(least >= 40 && short == 0, "{least} free slots, and {short} blocks short");
 }
 
