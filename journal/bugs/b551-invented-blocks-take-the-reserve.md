@@ -83,3 +83,6 @@ The full recall must not land before it, since that would trade room for real bl
 ## After B5002
 
 [Most real last copies are now free](../free-last-copies.md), so a restart is needed far more seldom. It is still the only way to let in a real stripe that one operator has nearly all of, past that operator's budget. P4 comes first, so the full recall was not tried again, and B551 stays open.
+
+Holders now fetch a whole offer while a budget is mostly unused. The tests' flood then paid several of them for the same blocks, left 40 to 53 slots on 16 seeds, and so no longer showed the bug. That was the flood's waste, and no fix.
+One that offers each holder other blocks leaves 33 to 43 slots in the fleet that 0.7 filled, and 55 to 66 at 55%. The expected failure now uses it.
