@@ -24,7 +24,7 @@ fn saved_columns(cluster: &Cluster, stripe: StripeName) -> usize {
 /// Takes every saved copy away in a way that no roster shows.
 fn erase_saved_copies(cluster: &Cluster, stripe: StripeName) {
     let blocks = Vec::from_iter(addresses(stripe));
-    working(cluster).for_each(|it| _ = it.store().remove_all(&blocks).unwrap());
+    working(cluster).for_each(|it| it.store().remove_all(&blocks).unwrap());
 }
 
 async fn revoke(cluster: &Cluster, servers: &BTreeSet<ServerId>) {
