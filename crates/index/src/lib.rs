@@ -32,6 +32,7 @@ pub use query::{Query, QueryError};
 pub use reader::Index;
 pub use snippet::Snippet;
 pub use sorter::Scratch;
+pub use table::{EARLIER_MARKS, mark_as_earlier};
 
 /// The most files with text, counting those inside zips and mail.
 pub const FILES_MAX: u32 = 1 << 24;

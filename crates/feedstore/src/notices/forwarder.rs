@@ -202,7 +202,8 @@ async fn gather(
         };
         (voter, reply)
     };
-    // A courier that is cut off must not keep a notice, which would appear when it returns.
+    // A courier that is cut off, or whose clock is wrong, must not keep a notice that would appear
+    // later. So it waits until another has voted.
     let is_late = |it: &Member| it.id() == node.id && proposal.step.notice().is_some();
     let (mut own, others): (Vec<_>, Vec<_>) = voters.0.iter().copied().partition(is_late);
     let mut replies: FuturesUnordered<_> = others.into_iter().map(ask).collect();
@@ -213,7 +214,7 @@ async fn gather(
         // Nor may one that was frozen keep a closing that the others have seen overtaken.
         let is_overtaken = matches!(proposal.step, Step::Close(_))
             && matches!(&reply, Ok(Ok(vote)) if vote.outcome() == Outcome::Refused);
-        replies.extend(own.pop_if(|_| reply.is_ok() && !is_overtaken).map(ask));
+        replies.extend(own.pop_if(|_| matches!(reply, Ok(Ok(_))) && !is_overtaken).map(ask));
         match reply {
             Ok(Ok(vote)) => {
                 let agrees = usize::from(vote.outcome().consents());

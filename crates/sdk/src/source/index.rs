@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use parking_lot::Mutex;
 use shelf_document::{Extracted, Parser};
 use shelf_index::{Builder, Counts, Scratch};
 
@@ -23,12 +24,21 @@ pub(super) struct BuiltIndex {
     blocks: Vec<Range<u64>>,
     pub size: u64,
     counts: Counts,
+    /// The mark of the version that began its publish, if the index is otherwise the same.
+    pub earlier_mark: Mutex<Option<u8>>,
 }
 
 impl BuiltIndex {
     pub fn blocks(&self) -> impl Iterator<Item = Result<Vec<u8>, SourceError>> {
         let unreadable = unreadable(Path::new("the search index"));
-        self.blocks.iter().map(move |place| self.file.get(place.clone()).map_err(&unreadable))
+        let earlier_mark = *self.earlier_mark.lock();
+        self.blocks.iter().map(move |place| {
+            let mut block = self.file.get(place.clone()).map_err(&unreadable)?;
+            if let Some(mark) = earlier_mark.filter(|_| Some(place) == self.blocks.last()) {
+                shelf_index::mark_as_earlier(&mut block, mark);
+            }
+            Ok(block)
+        })
     }
 }
 
@@ -84,7 +94,8 @@ impl Source {
             self.steps.advance();
             file.put(block).map(|place| blocks.push(place))
         });
-        let index = BuiltIndex { counts: counts.map_err(failed)?, file, blocks, size };
+        let counts = counts.map_err(failed)?;
+        let index = BuiltIndex { counts, file, blocks, size, earlier_mark: Mutex::default() };
         self.index.get_or_init(|| Some(Arc::new(index)));
         Ok(())
     }

@@ -102,17 +102,19 @@ impl Source {
     }
 
     fn reuse_of(&self, saved: &[u8]) -> Result<Reuse, SourceError> {
-        let mut likeness = Likeness::to_checkpoint(saved, &self.name, self.kind());
-        let read = self.read(&mut |part| {
-            likeness.push(part);
-            if likeness.needs_more() { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
-        });
-        match read {
-            Ok(()) | Err(SourceError::Cancelled(_)) => {}
-            Err(error) => return Err(error),
-        }
+        let likeness = self.likeness_to(saved)?;
         if !likeness.needs_rehearsal() {
             return Ok(likeness.reuse());
+        }
+        // An index that differs only in its version's mark goes on as it began, and costs nothing.
+        if let Some(index) = self.built_index() {
+            for mark in shelf_index::EARLIER_MARKS {
+                let before = index.earlier_mark.lock().replace(mark);
+                match self.likeness_to(saved)?.reuse() {
+                    Reuse::Nothing => *index.earlier_mark.lock() = before,
+                    reuse => return Ok(reuse),
+                }
+            }
         }
         let mut rehearsal = Rehearsal::of_checkpoint(saved, &self.name, self.base());
         self.read(&mut |part| {
@@ -120,6 +122,18 @@ impl Source {
             Ok(())
         })?;
         Ok(rehearsal.finish())
+    }
+
+    fn likeness_to(&self, saved: &[u8]) -> Result<Likeness, SourceError> {
+        let mut likeness = Likeness::to_checkpoint(saved, &self.name, self.kind());
+        let read = self.read(&mut |part| {
+            likeness.push(part);
+            if likeness.needs_more() { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        });
+        match read {
+            Ok(()) | Err(SourceError::Cancelled(_)) => Ok(likeness),
+            Err(error) => Err(error),
+        }
     }
 
     /// A folder outlasts its files, so its largest file is part of its ticket.
@@ -215,6 +229,34 @@ mod tests {
         fs::write(home.checkpoints_path().join(name), "").unwrap();
         plain.resume_in(&home).unwrap();
         assert_eq!(plain.ticket(), Some(earlier));
+    }
+
+    #[test]
+    fn b5051_an_index_that_0_7_built_alike_keeps_its_mark_so_that_all_that_was_sent_counts() {
+        let [folder, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::write(folder.path().join("memo"), "The minutes were never sent.").unwrap();
+        let [old, new] = [(); 2].map(|()| {
+            let source = Source::survey(folder.path(), false).unwrap();
+            source.build_index(&Home::at(home.path()).unwrap()).unwrap();
+            source
+        });
+        let stream = |source: &Source| {
+            let mut stream = Vec::new();
+            source.read(&mut |part| io::Write::write_all(&mut stream, part)).unwrap();
+            stream
+        };
+        *old.built_index().unwrap().earlier_mark.lock() = Some(1);
+        let sent = stream(&old);
+        assert_ne!(stream(&new), sent);
+
+        // A checkpoint of version 4, with one load that was made from all of that.
+        let record = |start: &[u8], filler| [start, &[filler; 141][start.len()..]].concat();
+        let tag = blake3::derive_key("lanternshelf 6 sent tag", &[1; 16]);
+        let length = (sent.len() as u64).to_be_bytes();
+        let note = [&tag[..16], &length, blake3::hash(&sent).as_bytes()].concat();
+        let saved = [record(&[4], 9), record(&note, 0), record(&[1; 16], 9)].concat();
+        assert_eq!(new.reuse_of(&saved).unwrap(), Reuse::ALL);
+        assert_eq!(stream(&new), sent);
     }
 
     #[test]

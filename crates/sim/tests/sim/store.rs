@@ -434,3 +434,15 @@ fn b5036_a_holder_erases_strays_by_itself() {
         assert_eq!(count(), 0);
     });
 }
+
+#[test]
+fn b5380_a_record_that_a_killed_process_left_in_the_cache_is_durable_once_it_is_put_again() {
+    let (disk, record) = (blank(8 * PAGE, 1), bytes::Bytes::from("a token"));
+    let open = |disk: &Arc<SimDisk>| Records::open(disk.clone(), &key(), [1; 32]).unwrap();
+    open(&disk).put(vec![record.clone()]).unwrap();
+    let killed = blank(8 * PAGE, 2);
+    killed.write_at(0, &disk.snapshot().to_vec()).unwrap();
+
+    open(&killed).put(vec![record]).unwrap();
+    assert_eq!(open(&SimDisk::new(killed.snapshot(), StdRng::seed_from_u64(3))).iter().count(), 1);
+}

@@ -62,6 +62,8 @@ pub struct Records {
     /// How often those have been tried.
     tries: u32,
     has_write_failed: bool,
+    /// Whether the disk has been flushed since it was opened.
+    is_flushed: bool,
     /// The length of all records that are still needed.
     bytes: usize,
     /// The length that the disk waits to get.
@@ -128,6 +130,7 @@ impl Records {
             unread: (0..count).collect(),
             tries: 0,
             has_write_failed: false,
+            is_flushed: false,
             bytes: 0,
             next: None,
         };
@@ -196,7 +199,13 @@ impl Records {
     pub fn put(&mut self, records: Vec<Bytes>) -> Result<(), StoreError> {
         let mut new: Vec<_> = records.into_iter().map(|it| (RecordId::of(&it), it)).collect();
         assert!(new.iter().all(|(_, record)| (1..=RECORD_BYTES_MAX).contains(&record.len())));
+        let asked = new.len();
         new.retain(|(id, _)| !self.page_of.contains_key(id));
+        // A record that was read at the start may be in the cache alone, if a process was killed.
+        if new.len() < asked && !self.is_flushed {
+            self.disk.sync()?;
+            self.is_flushed = true;
+        }
         while !new.is_empty() {
             let outcome = self.put_some(&mut new);
             self.has_write_failed = outcome.is_err();

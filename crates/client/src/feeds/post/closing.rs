@@ -9,7 +9,11 @@ use shelf_net::{
     proposals::{Outcome, Step},
 };
 
-use super::{PostError, Posted, delivery::Delivery, history::History};
+use super::{
+    PostError, Posted,
+    delivery::{ClockOffset, Delivery},
+    history::History,
+};
 use crate::{Client, PublishError, feeds::ENTRIES_MAX};
 
 /// Only closings that cross each other need more than one.
@@ -27,6 +31,8 @@ pub struct Closing {
     seen: Vec<Notice>,
     /// Whether the owner means to stand by every entry.
     is_of_all: bool,
+    /// The clock by which the feed was looked at.
+    clock: Option<ClockOffset>,
 }
 
 /// What a closing stands by.
@@ -53,7 +59,8 @@ impl Closing {
             return Err(PostError::Unknown);
         }
         let seen = delivery.put(|_| Step::Look).await?.notices;
-        let mut this = Self { number: 0, last: 0, seen, is_of_all: trusted.is_none() };
+        let (is_of_all, clock) = (trusted.is_none(), delivery.proven_clock);
+        let mut this = Self { number: 0, last: 0, seen, is_of_all, clock };
         this.last = this.contents(secret).0.iter().map(Pointer::last).max().unwrap_or(0);
         // No later closing may stand by more than the earlier ones did.
         let most = this.earlier().and_then(|it| it.closed).unwrap_or(u64::MAX);
@@ -99,6 +106,7 @@ impl Closing {
     ) -> Result<Posted, PostError> {
         let mut delivery = Delivery::new(client, secret);
         delivery.needs_pass = self.seen.is_empty();
+        delivery.proven_clock = self.clock;
         let outcome = self.announce(client, secret, &mut delivery).await;
         outcome.map_err(|error| match error {
             PostError::NoQuorum if !delivery.sent_release_times.is_empty() => {

@@ -16,7 +16,7 @@ use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
     lane::Direction,
-    notices::{FeedErrand, ReleaseTimes},
+    notices::{FeedErrand, ReleaseTimes, SKEW_MAX},
     proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Step, Tally},
     time::{Instant, sleep, sleep_until, timeout},
     token::witness::Voucher,
@@ -58,6 +58,9 @@ pub(super) struct Delivery<'a> {
     pub(super) sent_release_times: BTreeSet<u64>,
     /// A courier's time since 1970, and when it came.
     clock: Option<(Duration, Instant)>,
+    /// The clock by which a quorum last found a moment right. A notice goes by no other, since a few
+    /// seats with a wrong clock would keep it, and it would appear later under a false date.
+    pub(super) proven_clock: Option<ClockOffset>,
     /// The courier of the last try, if that failed.
     failed: Option<ServerId>,
 }
@@ -68,6 +71,16 @@ pub(super) struct Verdict {
     /// What a post must merge, highest first. The step's own notice is left out.
     pub(super) notices: Vec<Notice>,
     pub(super) moment: u64,
+}
+
+/// By how many seconds a courier's clock is ahead of this computer's.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) struct ClockOffset(i64);
+
+impl ClockOffset {
+    fn is_near(self, other: Self) -> bool {
+        self.0.abs_diff(other.0) <= SKEW_MAX.as_secs() / 2
+    }
 }
 
 /// Why a try brought no verdict: the courier's refusal, if it gave one.
@@ -85,6 +98,7 @@ impl<'a> Delivery<'a> {
             needs_pass: true,
             sent_release_times: BTreeSet::new(),
             clock: None,
+            proven_clock: None,
             failed: None,
         }
     }
@@ -121,13 +135,21 @@ impl<'a> Delivery<'a> {
             let lead = (upload * (1 << (tries / 2).min(6))).min(upload + LEAD_MAX);
             let Some((courier, moment, due)) = self.choose(lead).await else { break };
             let nonce = self.client.carrier().host().random();
-            let mut proposal = Proposal::new(self.secret, &pass, make(moment), moment, nonce);
+            let (step, offset) = (make(moment), self.clock_offset());
+            let is_proven = self.proven_clock.zip(offset).is_some_and(|(a, b)| a.is_near(b));
+            // A look leaves nothing behind, and its verdict proves the clock.
+            let must_prove = step.notice().is_some() && !is_proven;
+            let step = if must_prove { Step::Look } else { step };
+            let mut proposal = Proposal::new(self.secret, &pass, step, moment, nonce);
             let needed = self.vouchers.range(..proposal.step.shares());
             proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
             self.sent_release_times.extend(proposal.step.notice().map(|it| it.edition));
             let miss = match self.try_once(courier, &proposal, due).await {
                 Ok(verdict) => {
-                    self.failed = None;
+                    (self.failed, self.proven_clock) = (None, offset);
+                    if must_prove {
+                        continue;
+                    }
                     return Ok(verdict);
                 }
                 Err(miss) => miss,
@@ -148,6 +170,13 @@ impl<'a> Delivery<'a> {
             true => PublishError::PassRefused.into(),
             false => self.silence(),
         })
+    }
+
+    /// That of the clock which moments are chosen by.
+    fn clock_offset(&self) -> Option<ClockOffset> {
+        let (time, heard_at) = self.clock?;
+        let own = self.client.carrier().host().unix_time();
+        Some(ClockOffset((time + heard_at.elapsed()).as_secs() as i64 - own.as_secs() as i64))
     }
 
     /// A courier, the first moment that is `lead` away, and when that comes. It is the short-lived

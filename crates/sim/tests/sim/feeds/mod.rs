@@ -26,6 +26,7 @@ mod starts;
 mod starved;
 mod twins;
 mod visits;
+mod wrong_clocks;
 
 use std::{sync::Arc, time::Duration};
 
