@@ -49,13 +49,9 @@ pub type Tell<'a> = &'a mut dyn FnMut(&Path, Result<Saved, Error>) -> Result<()>
 /// Cleans a file or a folder, and returns what it made. It fails if no file could be cleaned.
 ///
 /// A folder's copies are numbered in one new folder, since the names of subfolders are details too.
-/// With `only`, just those of its files are copied.
-pub fn clean(
-    path: &Path,
-    only: Option<Vec<PathBuf>>,
-    output: Output,
-    tell: Tell,
-) -> Result<PathBuf> {
+/// It takes only `files`, which must be those that a publish of the folder would take. Any other,
+/// such as a deleted photo, would come back under a name that nothing leaves out.
+pub fn clean(path: &Path, files: Vec<PathBuf>, output: Output, tell: Tell) -> Result<PathBuf> {
     let shown = printable_path(path);
     let found = path.metadata().with_context(|| format!("cannot read {shown}"))?;
     let above = output.folder()?;
@@ -64,7 +60,6 @@ pub fn clean(
             !above.starts_with(path.canonicalize()?),
             "the copies would be inside {shown}, which is never changed. Put them elsewhere"
         );
-        let files = only.map_or_else(|| files_in(path), Ok)?;
         return clean_folder(path, files, output.path(FOLDER_NAME, ""), tell);
     }
     ensure!(found.is_file(), "{shown} is not cleaned: it is not a file or a folder");
@@ -77,13 +72,14 @@ pub fn clean(
 
 fn clean_folder(
     folder: &Path,
-    files: Vec<PathBuf>,
+    mut files: Vec<PathBuf>,
     output: PathBuf,
     tell: Tell,
 ) -> Result<PathBuf> {
     fs::create_dir(&output).with_context(|| cannot_create(&output))?;
     let mut checker = Checker::default();
     let mut count = 0;
+    files.sort();
     for file in files {
         let draft = match file.symlink_metadata() {
             Ok(found) if found.is_file() => draft::clean(&mut checker, &file, &output),
@@ -149,23 +145,4 @@ fn save(draft: Draft, path: PathBuf) -> Result<Saved> {
     let named = draft.path.persist_noclobber(&path).map_err(io::Error::from);
     named.with_context(|| cannot_create(&path))?;
     Ok(Saved { path, original_hash: draft.original_hash, removed: draft.removed })
-}
-
-/// All that is in `top` and its subfolders, in order. Links are not followed.
-fn files_in(top: &Path) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    let mut folders = vec![top.to_owned()];
-    while let Some(folder) = folders.pop() {
-        let mut list = || -> io::Result<()> {
-            for entry in folder.read_dir()? {
-                let entry = entry?;
-                if entry.file_type()?.is_dir() { &mut folders } else { &mut files }
-                    .push(entry.path());
-            }
-            Ok(())
-        };
-        list().with_context(|| format!("cannot read {}", printable_path(&folder)))?;
-    }
-    files.sort();
-    Ok(files)
 }

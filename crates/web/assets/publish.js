@@ -41,7 +41,8 @@ async function clean() {
   const signal = forget();
   showWork(t("making-a-clean-copy"));
   const cleaned = await call("clean", id, { signal }).finally(() => signal.aborted || showWork(""));
-  await review({ ...selection, place: cleaned.place });
+  // The patterns have been applied to the originals, and are not meant for the copies' names.
+  await review({ ...selection, place: cleaned.place, excludes: [] });
   byId("summary").prepend(...describeCleaning(cleaned));
 }
 

@@ -40,7 +40,7 @@ pub async fn clean(site: Shared, Json(review): Json<String>) -> Answer<Cleaned> 
         let mut copies = Vec::new();
         let mut left_out = Vec::new();
         let output = Output::Inside(&folder);
-        let files = Some(source.files().collect());
+        let files = source.files().collect();
         let made = shelf_clean::clean(source.path(), files, output, &mut |original, outcome| {
             let name = printable_path(original);
             match outcome {

@@ -63,3 +63,26 @@ fn a_folder_gets_neutral_names_and_what_is_not_cleaned_is_left_out() {
     assert_eq!(fs::read(out.join("photo-001.jpg")).unwrap(), BARE);
     assert_eq!(contents(&folder), before);
 }
+
+/// B5030.
+#[test]
+fn a_folders_copies_are_of_just_the_files_that_a_publish_takes() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("camera");
+    let hidden =
+        [".trashed-1-IMG_1.jpg", ".originals/IMG_2.jpg", "IMG_2.jpg~", "$RECYCLE.BIN/3.jpg"];
+    for name in hidden.iter().chain(&["IMG_2.jpg", "faces/IMG_4.jpg"]) {
+        fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
+        fs::write(folder.join(name), photo()).unwrap();
+    }
+    let cases = [("", 2), ("--exclude faces", 1), ("--hidden", 6), ("--hidden --exclude .*", 4)];
+    for (number, (options, count)) in cases.into_iter().enumerate() {
+        let out = root.path().join(number.to_string());
+        let command = format!("clean {options}");
+        let output = program(command.trim()).flag("--output", &out).arg(&folder).output();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{said}");
+        assert_eq!(out.read_dir().unwrap().count(), count, "{options}");
+        assert_eq!(said.contains("IMG_2.jpg~ (hidden)"), !options.contains("--hidden"), "{said}");
+    }
+}

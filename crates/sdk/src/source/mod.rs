@@ -39,7 +39,7 @@ use parking_lot::Mutex;
 use shelf_client::{PUBLISH_BYTES_MAX, Ticket};
 pub use shelf_runtime::disk::open_regular as open_surveyed;
 pub use steps::{Step, Steps};
-pub use walk::{Choice, Skipped, Survey};
+pub use walk::{Choice, Listing, Skipped, Survey};
 
 /// The most that [`Source::read_chunks`] passes on at once.
 pub const CHUNK_BYTES: usize = 256 << 10;

@@ -78,8 +78,32 @@ impl Choice {
     }
 }
 
+/// What a publish of a folder would take and leave, found without reading any file.
+pub struct Listing {
+    /// Each file with content.
+    pub files: Vec<PathBuf>,
+    pub skipped: Vec<Skipped>,
+    /// The patterns that left nothing out.
+    pub idle_excludes: Vec<String>,
+}
+
+impl Listing {
+    pub fn of(folder: &Path, choice: Choice) -> Result<Self, SourceError> {
+        let root = folder.canonicalize().map_err(unreadable(folder))?;
+        let survey = Survey::listed(&root, choice, &Steps::default())?;
+        let manifest = &survey.manifest;
+        let files = manifest.entries().iter().filter(|entry| entry.size() > Some(0));
+        Ok(Self {
+            files: files.map(|entry| path_in(folder, &manifest.path(entry))).collect(),
+            idle_excludes: survey.idle_excludes(&root).into_iter().map(Into::into).collect(),
+            skipped: survey.skipped,
+        })
+    }
+}
+
 impl Survey {
-    pub(super) fn of(root: &Path, choice: Choice, steps: &Steps) -> Result<Self, SourceError> {
+    /// The one rule for which of a folder's entries go out.
+    fn listed(root: &Path, choice: Choice, steps: &Steps) -> Result<Self, SourceError> {
         if home::is_home(root) {
             return Err(SourceError::Home(root.into()));
         }
@@ -88,6 +112,11 @@ impl Survey {
         let mut survey = Self { choice, origin, ..Self::default() };
         steps.begin("Listing", None);
         survey.visit(root, None, steps)?;
+        Ok(survey)
+    }
+
+    pub(super) fn of(root: &Path, choice: Choice, steps: &Steps) -> Result<Self, SourceError> {
+        let mut survey = Self::listed(root, choice, steps)?;
         if survey.names().any(secrets::are_in) {
             return Err(SourceError::Secret(root.into()));
         }
