@@ -2,6 +2,8 @@
 //!
 //! The path is percent-encoded, so mail may wrap it. The bracket shows whether it was cut short.
 
+mod mangled;
+
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use shelf_format::{FileKey, KeyError};
 use shelf_net::roster::WebAddress;
@@ -45,18 +47,24 @@ impl Link {
     /// Every key and link in `text`, with an error for each damaged one.
     pub fn find_all(text: &str) -> Vec<Result<Self, LinkError>> {
         let mut found = Vec::new();
-        for (before, path) in stretches(text) {
+        for (before, path) in stretches(&mangled::out_of_redirects(text)) {
             let keys = FileKey::find_all(before).into_iter();
             let mut links =
                 Vec::from_iter(keys.map(|key| Ok(Self { key: key?, path: Vec::new() })));
-            if let Some(path) = path
-                && let Some(last) = links.last_mut()
-                && let Ok(Self { key, .. }) = last
-                && ends_with(before, key)
+            let is_attached =
+                matches!(links.last(), Some(Ok(last)) if ends_with(before, &last.key));
+            let lost = mangled::before_lost_paths(before, path.is_some() && !is_attached, &links);
+            if let Some(path) = path.filter(|_| is_attached)
+                && let Some(Ok(Self { key, .. })) = links.last()
             {
-                *last = path.map(|path| Self { key: key.clone(), path });
+                let link = path.map(|path| Self { key: key.clone(), path });
+                links.pop();
+                links.push(link);
             }
-            found.extend(links);
+            // Such a key must not pass for a link to the whole publication.
+            let has_lost_path = |link: &Self| link.path.is_empty() && lost(&link.key);
+            let checked = |link| if has_lost_path(&link) { Err(LinkError::Path) } else { Ok(link) };
+            found.extend(links.into_iter().map(|link| link.and_then(checked)));
         }
         found
     }
@@ -78,7 +86,8 @@ impl Link {
 
     /// `text` without its paths, which could pass for damaged keys.
     pub fn without_paths(text: &str) -> Zeroizing<String> {
-        Zeroizing::new(Vec::from_iter(stretches(text).map(|(before, _)| before)).join(" "))
+        let text = mangled::out_of_redirects(text);
+        Zeroizing::new(Vec::from_iter(stretches(&text).map(|(before, _)| before)).join(" "))
     }
 
     /// The links in `text` that have a path.
@@ -87,9 +96,7 @@ impl Link {
             Ok(link) => !link.path.is_empty(),
             Err(error) => *error == LinkError::Path,
         };
-        let links =
-            if stretches(text).nth(1).is_some() { Self::find_all(text) } else { Vec::new() };
-        links.into_iter().filter(has_path).collect()
+        Self::find_all(text).into_iter().filter(has_path).collect()
     }
 }
 
@@ -169,6 +176,36 @@ mod tests {
         let path = |end: &str| path_in(&format!("https://example.org/#{KEY}?path=%28{end}"));
         assert_eq!(path("a%20%281%29/b.txt%29. Regards"), Ok(b"a (1)/b.txt".into()));
         assert_eq!(path("a%20%281%29/b.t"), Err(LinkError::Path));
+    }
+
+    /// B5043.
+    #[test]
+    fn a_link_that_was_changed_on_the_way_gives_its_file_or_an_error() {
+        let redirects = ["%3Fpath%3D(a%2Fb%2520c)&data=05%7C", "%3fpath%3d%28a%2fb%2520c%29&h=AT0"];
+        for end in redirects {
+            let text = format!("https://l.test/?u=https%3A%2F%2Fa.test%2F%23{KEY}{end} Regards");
+            assert_eq!(path_in(&text), Ok(b"a/b c".into()), "{end}");
+        }
+        let changed = "?path%3D(a) ?path=\\(a\\) ?path=3D(a) ?path= ?path ?pa ?p… ?… ?path=\u{200e}(a) \
+            \u{202c}?path=(a) %253Fpath%253D(a) -3Fpath-3D-28a-29 &#63;path=(a) ?path&#61;(a) ?PATH=(a) \
+            ?fbclid=1&path=(a) ?path=a ？path=（a） =20?path=(a) <wbr>?path=(a) =\r\n?pa=\r\nth=3D(a) \
+            \n%3Fpa\nth%3D(a) \\?path\\=(a) /?x&path=(a) %3Fpa";
+        for end in changed.split(' ').chain(["\n> ?pa\n> th=3D(a)", "\n| ?path=\\(a"]) {
+            let text = format!("See {KEY}{end} Regards");
+            let path = path_in(&text);
+            assert!(path == Err(LinkError::Path) || path == Ok(b"a".into()), "{end}: {path:?}");
+            assert!(Link::find_all(&text).iter().flatten().all(|it| it.path == b"a"), "{end}");
+        }
+    }
+
+    #[test]
+    fn the_words_after_a_key_are_no_path() {
+        let ends =
+            ["?", "? Please say", "?Please", ". Path of ruin", "?fbclid=1", r#"","path":"a""#];
+        for end in ends.into_iter().chain(["&data=05%7C", "...", "? Pathetic"]) {
+            assert_eq!(path_in(&format!("{KEY}{end}")), Ok(Vec::new()), "{end}");
+        }
+        assert_eq!(path_in(&format!("[{KEY}](https://a.test/#{KEY}?path=(a))")), Ok(b"a".into()));
     }
 
     #[test]

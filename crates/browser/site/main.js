@@ -23,12 +23,34 @@ function catalogues() {
   return Object.fromEntries(Object.entries(messages).map(([code, texts]) => [code, whole(texts)]));
 }
 
+/** The fragments of the links whose publications are no longer open. */
+const spent = new Set();
+let isLeaving = false;
+
 function openAddress(isAtStart) {
-  // Some chat programs encode all that follows the key once more.
-  const text = location.hash.slice(1).replace(/%3Fpath%3D.*/i, (rest) => rest.replace(/%(3F|3D|2F|25)/gi, decodeURIComponent));
-  if (!text || !state || !byId("page")) return;
-  if (isHolding() || isAtStart) hold(() => lookUpText(text));
-  else lookUpText(text);
+  const fragment = location.hash;
+  if (!fragment || !state || !byId("page")) return;
+  if (isHolding() || isAtStart) hold(() => openLink(fragment));
+  else openLink(fragment);
+}
+
+async function openLink(fragment) {
+  spent.delete(fragment);
+  // An entry without a state is one that the reader has just gone to.
+  history.replaceState(history.state ?? {}, "");
+  await lookUpText(fragment.slice(1));
+  const watcher = new MutationObserver(() => {
+    if (isLeaving) return;
+    watcher.disconnect();
+    spent.add(fragment);
+    dropSpentLink();
+  });
+  if (byId("item")) watcher.observe(byId("item"), { attributeFilter: ["hidden"] });
+}
+
+/** An address that is shared or loaded again must not give a key other than the open one. */
+function dropSpentLink() {
+  if (history.state && spent.has(location.hash)) history.replaceState(history.state, "", location.href.split("#")[0]);
 }
 
 async function main() {
@@ -50,7 +72,7 @@ async function main() {
 }
 
 byId("stop").onclick = async () => {
-  const losses = [hasUnfinishedSaves() && t("unfinished-saves-are-lost"), state?.feeds.kept !== "yes" && t("the-feeds-that-you-follow")];
+  const losses = [hasUnfinishedSaves() && t("unfinished-saves-are-lost"), !["yes", "locked"].includes(state?.feeds.kept) && t("the-feeds-that-you-follow")];
   if (await ask(t("ask-stop-the-client"), { yes: t("stop-the-client"), no: t("keep-it-running") }, ...losses)) stop(() => new Failure("tab-stopped-by-you"));
 };
 byId("erase").onclick = async () => {
@@ -60,6 +82,9 @@ byId("erase").onclick = async () => {
 byId("to-trust").onclick = () => byId("trust-title").focus();
 // Loading the page again would begin a new visit, which would show when a link was opened.
 addEventListener("hashchange", () => openAddress(false));
+addEventListener("popstate", dropSpentLink, { capture: true });
+addEventListener("pagehide", () => (isLeaving = true), { capture: true });
+addEventListener("pageshow", () => (isLeaving = false));
 addEventListener("beforeunload", (event) => byId("page") && hasUnfinishedSaves() && event.preventDefault());
 
 main().catch((error) => {
