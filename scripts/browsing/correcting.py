@@ -77,6 +77,16 @@ def a_typed_number_brings_its_own_entrys_key_or_none(desk: Desk) -> None:
     assert value(desk, "key") == typed
 
 
+def numbers_may_be_typed_in_persian_or_arabic_digits(desk: Desk) -> None:
+    """B5048."""
+    desk.tab.click("#post-tab")
+    desk.pick("#choose-feed", Feed(desk, "Bay News").file)
+    for name, typed in (("copies", "\u06f1\u06f2"), ("replaces", "\u0661\u0662")):
+        desk.tab.click(f"#post-{name}")
+        desk.tab.press(Keys.END, Keys.BACKSPACE, typed)
+        assert value(desk, name) == "12"
+
+
 def a_form_that_changes_while_it_is_checked_is_not_posted(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Quay News")
     feed.post("Six shps", "ships")
@@ -127,6 +137,7 @@ SUITES = [
             a_correction_takes_nothing_from_a_post_that_is_going_out,
             a_typed_number_brings_its_own_entrys_key_or_none,
             a_form_that_changes_while_it_is_checked_is_not_posted,
+            numbers_may_be_typed_in_persian_or_arabic_digits,
         ],
     ),
     Suite("desk", [a_retraction_in_the_title_alone_is_new], starts_fast=True),

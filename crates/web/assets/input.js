@@ -73,5 +73,18 @@ export function onEnter(field, action) {
   });
 }
 
+/** The browser's fields for numbers take only the digits of its own language. */
+function typeLatinDigits(event) {
+  const typed = event.data ?? "";
+  if (!event.cancelable || !event.target.matches?.("[type=number], [data-digits]")) return;
+  // Arabic, Persian and full-width digits each begin at a multiple of 16.
+  const latin = typed.replace(/[\u0660-\u0669\u06f0-\u06f9\uff10-\uff19]/g, (digit) => digit.charCodeAt(0) % 16);
+  if (latin === typed) return;
+  event.preventDefault();
+  // Such a field has no other way to put text at its cursor.
+  document.execCommand("insertText", false, latin);
+}
+
+addEventListener("beforeinput", typeLatinDigits, { capture: true });
 addEventListener("click", ignoreSecondClick, { capture: true });
 addEventListener("keydown", ignoreHeldEnter, { capture: true });
