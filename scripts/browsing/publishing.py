@@ -45,6 +45,7 @@ def a_photo_goes_out_without_its_position(desk: Desk) -> None:
     original = desk.write("IMG_20270109.jpg", photo)
     desk.review(original)
     assert tab.text("#summary").startswith("Files say where they were made")
+    assert "From a PDF or another file" in tab.text("#summary")
     tab.click("#clean")
     tab.shows("#summary", hashlib.sha256(photo).hexdigest())
     summary = tab.text("#summary")

@@ -60,12 +60,14 @@ export async function call(name, body = {}, { signal } = {}) {
 
 /** A blob has the site's origin. Its type is always one of pixels or sound, which no browser takes for a page. */
 export async function openFile(file, note, signal) {
-  if (file.viewer !== "image" && file.size > WHOLE_BYTES_MAX) throw new Failure("too-large-to-play");
+  if (!canOpenFile(file)) throw new Failure("too-large-to-play");
   const [type, content] = await whileArriving(file, note, call("media", { item: file.item, entry: file.entry }, { signal }));
   const address = URL.createObjectURL(new Blob([content], { type }));
   signal.addEventListener("abort", () => URL.revokeObjectURL(address));
   return { address, read: async (from, to) => content.slice(from, to) };
 }
+
+export const canOpenFile = ({ viewer, size }) => viewer === "image" || size <= WHOLE_BYTES_MAX;
 
 export async function* streamFile({ item, entry }, from, signal) {
   const stream = await call("open-stream", { choice: { item, entry }, from }, { signal });

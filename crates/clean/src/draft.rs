@@ -15,7 +15,7 @@ use std::{
 use aws_lc_rs::digest::{Context, SHA256};
 use data_encoding::HEXLOWER;
 use shelf_inspect::{
-    Checker, Coverage, Reason, Report,
+    Checker, Coverage, Detail, Kind, Reason, Report,
     clean::{Medium, Refusal},
 };
 use shelf_runtime::disk;
@@ -50,6 +50,7 @@ pub struct Draft {
     pub medium: Medium,
     pub original_hash: String,
     pub removed: Vec<&'static str>,
+    pub hidden: Vec<String>,
     pub path: TempPath,
 }
 
@@ -78,10 +79,21 @@ fn checked_copy(checker: &mut Checker, original: &File, folder: &Path) -> Result
     let plan = checker.plan(original)??;
     let (copy, path) = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?.into_parts();
     plan.follow(original, &copy)??;
-    ensure_clean(&checker.check(&copy)?)?;
+    let (mut report, mut before) = (checker.check(&copy)?, checker.check(original)?);
+    // Frames that later ones are decoded from cannot go, so the user is told of them.
+    let hidden: Vec<Detail> =
+        report.details.extract_if(.., |it| it.kind == Kind::HiddenMedia).collect();
+    ensure_clean(&report)?;
     disk::close(copy)?;
-    let removed = kinds(&checker.check(original)?);
-    Ok(Draft { medium: plan.medium, original_hash: String::new(), removed, path })
+    before.details.retain(|it| it.kind != Kind::HiddenMedia || hidden.is_empty());
+    let hidden = hidden.into_iter().map(|it| it.value).collect();
+    Ok(Draft {
+        medium: plan.medium,
+        original_hash: String::new(),
+        removed: kinds(&before),
+        hidden,
+        path,
+    })
 }
 
 /// A copy passes only if every part of it was searched, and nothing was found.

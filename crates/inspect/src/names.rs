@@ -47,6 +47,27 @@ pub fn kind_of(name: &str) -> Option<Kind> {
     })
 }
 
+/// Whether a value is a latitude and a longitude: as in ISO 6709, such as `+10.5+020.5/`, or
+/// under the name of a place also as two numbers with fractions.
+pub fn is_coordinates(value: &str, is_place: bool) -> bool {
+    let value = value.trim();
+    let has_digits = |number: &str, counts: [usize; 3]| {
+        let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+        let is_number = whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit());
+        is_number && counts.contains(&whole.len()) && (is_place || !fraction.is_empty())
+    };
+    let mut signed = value.split(['+', '-', '/']);
+    if let (Some(""), Some(north), Some(east)) = (signed.next(), signed.next(), signed.next())
+        && has_digits(north, [2, 4, 6])
+        && has_digits(east, [3, 5, 7])
+    {
+        return true;
+    }
+    let numbers = value.split([',', ';', ' ']).filter(|it| !it.is_empty());
+    let is_angle = |it: &str| it.contains('.') && it.parse().is_ok_and(|it: f64| it.abs() <= 180.0);
+    is_place && numbers.take(2).filter(|it| is_angle(it)).count() == 2
+}
+
 /// Whether a field of unknown name holds a flag, a count or a small number, which name nobody.
 pub fn is_setting(name: &str, value: &str) -> bool {
     if value.contains(|it: char| it.is_alphabetic() || it == char::REPLACEMENT_CHARACTER) {

@@ -68,7 +68,7 @@ impl Serialize for Detail {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Topic {
-    /// Text that somebody meant to remove, and only hid.
+    /// Text, picture or sound that somebody meant to remove, and only hid.
     Covered,
     /// Where somebody was.
     Location,
@@ -105,6 +105,7 @@ macro_rules! kinds {
 
 kinds! {
     CoveredText: Covered, "covered text";
+    HiddenMedia: Covered, "hidden picture or sound";
     Position: Location, "GPS position";
     Place: Location, "place";
     NetworkAddress: Location, "network address";

@@ -220,6 +220,9 @@ impl<'a> Scan<'a> {
             Some(Kind::Position) if name.ends_with("itude") => {
                 self.add(Kind::Position, &format!("{name} {value}"))
             }
+            kind if names::is_coordinates(value, kind == Some(Kind::Place)) => {
+                self.add(Kind::Position, value)
+            }
             Some(kind) => self.add(kind, value),
             None if value.trim().parse::<IpAddr>().is_ok() && !names::is_measure(name) => {
                 self.add(Kind::NetworkAddress, value);

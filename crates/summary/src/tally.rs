@@ -14,12 +14,18 @@ use crate::{
 };
 
 /// The kinds that lead a summary, each with its warning and what to do about it.
-const WORST: [(Kind, &str, &str); 2] = [
+const WORST: [(Kind, &str, &str); 3] = [
     (
         Kind::CoveredText,
         "text is covered, but not removed. Readers can copy it and search for it",
         "If it is meant to be secret, delete it with a tool that applies redactions, or publish \
         pictures of the pages instead. Then check the new file.",
+    ),
+    (
+        Kind::HiddenMedia,
+        "picture or sound is hidden, but not removed. Readers can bring it back",
+        "`lanternshelf clean PATH` removes what it can. For the rest, recode the copy with `ffmpeg \
+        -i COPY recoded.mp4`, and clean that.",
     ),
     (
         Kind::Position,
@@ -113,10 +119,9 @@ impl Tally {
                 return self.unreadable.push(format!("{name}: {error}"));
             }
         };
-        let stops_examining = |it: &Unread| match it.reason {
-            Reason::NotDrawn | Reason::BrokeOff => true,
-            Reason::TooLarge => it.part.is_empty(),
-            _ => false,
+        let stops_examining = |it: &Unread| {
+            use Reason::{BrokeOff, NotDrawn, TooDeep, TooLarge};
+            matches!(it.reason, NotDrawn | BrokeOff | TooLarge | TooDeep)
         };
         if report.unread.iter().any(stops_examining) {
             self.unexamined.push(name.into());
@@ -158,7 +163,7 @@ impl Tally {
         }
     }
 
-    /// Writes covered text and positions, and what to do about them.
+    /// Writes what is only hidden, and positions, and what to do about them.
     pub fn write_worst(&self, level: Level, out: &mut impl Write) -> io::Result<()> {
         for (kind, warning, next_step) in WORST {
             if let Some(tally) = self.kinds.get(&kind) {
@@ -179,10 +184,10 @@ impl Tally {
         writeln!(out, "{}", videos::next_step())
     }
 
-    /// Writes the files whose pages were not all examined for covered text.
+    /// Writes the files in which a limit or a failure has cut the check short.
     pub fn write_unexamined(&self, out: &mut impl Write) -> io::Result<()> {
         let count = files(self.unexamined.count);
-        let heading = format!("Not fully examined for covered text ({count})");
+        let heading = format!("Not fully examined for covered text or positions ({count})");
         self.unexamined.write_under(&heading, Level::Full, out)
     }
 

@@ -165,3 +165,15 @@ fn b3003_covered_text_comes_first_with_the_next_step() {
     assert_eq!(first["topic"], "covered");
     assert!(first["next_step"].as_str().unwrap().contains("applies redactions"));
 }
+
+/// B5034.
+#[test]
+fn a_part_that_is_past_a_limit_is_named_even_without_a_summary() {
+    use shelf_inspect::{Reason, Report, Unread};
+
+    let unread = vec![Unread { part: "sheet1.xml".into(), reason: Reason::TooLarge }];
+    let (mut tally, mut out) = (crate::Tally::new(20), Vec::new());
+    tally.add("a.xlsx", &Ok(Report { format: Some("zip"), unread, ..Report::default() }));
+    tally.write_unexamined(&mut out).unwrap();
+    assert!(String::from_utf8(out).unwrap().contains("a.xlsx"));
+}

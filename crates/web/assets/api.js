@@ -24,6 +24,9 @@ export async function call(name, body = {}, options = {}) {
 /** Gives a picture's, film's or sound's `address`, and `read(from, to)`. `note` is its status line. */
 export const openFile = (file, note, signal) => transport.openFile(file, note, signal);
 
+/** The site must hold all of a file to open it, and has a limit. */
+export const canOpenFile = (file) => transport.canOpenFile?.(file) ?? true;
+
 /** A file's verified bytes from the offset `from` on. Nothing more is fetched while they are not taken. */
 export const streamFile = (file, from, signal) => transport.streamFile(file, from, signal);
 

@@ -4,6 +4,7 @@ import { t } from "./language.js";
 
 export const DETAIL_KINDS = {
   "covered text": t("detail-covered-text"),
+  "hidden picture or sound": t("detail-hidden-media"),
   "GPS position": t("detail-gps-position"),
   place: t("detail-place"),
   "network address": t("detail-network-address"),

@@ -1,12 +1,13 @@
 // @ts-check
 // Plays a film or sound: as it arrives where that can be done (film/), or else as the browser does by itself.
 
-import { openFile, startFilmWorker, streamFile } from "./api.js";
+import { canOpenFile, openFile, startFilmWorker, streamFile } from "./api.js";
 import { Demuxer, Unstreamable } from "./film/demuxer.js";
 import { Feeder, Source } from "./film/feeder.js";
 import { advice, outlook } from "./film/outlook.js";
 import { AHEAD_BYTES, ReadAhead } from "./film/read-ahead.js";
 import { Failure } from "./failure.js";
+import { duration } from "./format.js";
 import { explain, joined, t } from "./language.js";
 import { make, setText } from "./view.js";
 import { fetchSeconds, lineRate, lineSteps } from "./waits.js";
@@ -15,6 +16,7 @@ import { fetchSeconds, lineRate, lineSteps } from "./waits.js";
 /** @import {Film} from "./film/feeder.js" */
 /** @import {Phrase} from "./language.js" */
 /** @typedef {{item: string, entry?: number, size: number, viewer: "video" | "audio"}} File */
+/** @typedef {{isCut: boolean}} Found What is learnt of a file, even if it then cannot be played as it arrives. */
 
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
@@ -24,6 +26,8 @@ const BROKEN = t("this-cannot-be-played-any");
 const NOT_SHOWN = t("this-cannot-be-shown-here");
 const WAITING = t("nothing-is-arriving-this-goes");
 const ADVICE_MS = 1000;
+/** Firefox's own player shows what was trimmed off, and so can WebKit's on Linux. No browser says so. */
+const KEEPS_TO_EDITS = /^Google/.test(navigator.vendor) || (/^Apple/.test(navigator.vendor) && !/Linux/.test(navigator.userAgent));
 
 /**
  * `note` is the status line. The player is put after it.
@@ -32,12 +36,14 @@ const ADVICE_MS = 1000;
 export async function play(file, note, closed) {
   const ending = new AbortController();
   const streaming = AbortSignal.any([closed, ending.signal]);
+  const found = { isCut: false };
   try {
-    await playAsItArrives(file, note, streaming, () => ending.abort());
+    await playAsItArrives(file, found, note, streaming, () => ending.abort());
   } catch (error) {
     ending.abort();
     closed.throwIfAborted();
     if (!(error instanceof Unstreamable)) throw error;
+    if (found.isCut && !KEEPS_TO_EDITS) throw new Failure("this-browser-would-show-cuts");
     await playNatively(file, note, closed);
   }
 }
@@ -50,9 +56,9 @@ function say(note, text, className = "notice") {
 
 /**
  * Ends with the first frame.
- * @type {(file: File, note: HTMLElement, closed: AbortSignal, end: () => void) => Promise<void>}
+ * @type {(file: File, found: Found, note: HTMLElement, closed: AbortSignal, end: () => void) => Promise<void>}
  */
-async function playAsItArrives(file, note, closed, end) {
+async function playAsItArrives(file, found, note, closed, end) {
   const bytes = new ReadAhead({ size: file.size, stream: (from, signal) => streamFile(file, from, signal), rate: lineRate, closed });
   /** @type {{warning: Phrase | string, advice: () => Phrase | string}} */
   const status = { warning: "", advice: () => "" };
@@ -69,7 +75,7 @@ async function playAsItArrives(file, note, closed, end) {
     reject(closed.reason);
   });
 
-  const { film, leftOut } = await Promise.race([openFilm(file, bytes, closed), /** @type {Promise<never>} */ (hasBegun)]);
+  const { film, warning } = await Promise.race([openFilm(file, found, bytes, closed), /** @type {Promise<never>} */ (hasBegun)]);
   const element = newElement(file, closed);
   /** @param {unknown} error */
   const onFailure = (error) => {
@@ -81,7 +87,7 @@ async function playAsItArrives(file, note, closed, end) {
   element.onloadeddata = () => {
     element.onloadeddata = null;
     isShown = true;
-    status.warning = file.viewer === "video" && element.videoWidth === 0 ? NO_PICTURE : leftOut.includes("audio") ? NO_SOUND : "";
+    status.warning = file.viewer === "video" && element.videoWidth === 0 ? NO_PICTURE : warning;
     showStatus();
     resolve(null);
   };
@@ -91,8 +97,8 @@ async function playAsItArrives(file, note, closed, end) {
   await hasBegun;
 }
 
-/** @type {(file: File, bytes: ReadAhead, closed: AbortSignal) => Promise<{film: Film, leftOut: string[]}>} */
-async function openFilm(file, bytes, closed) {
+/** @type {(file: File, found: Found, bytes: ReadAhead, closed: AbortSignal) => Promise<{film: Film, warning: Phrase | string}>} */
+async function openFilm(file, found, bytes, closed) {
   // A player obeys a playlist whatever its name, and would ask for the addresses in it.
   const start = String.fromCharCode(...(await bytes.read(0, 8)));
   if (!MEDIA_START.test(start)) throw new Failure("not-the-kind-it-says");
@@ -100,20 +106,25 @@ async function openFilm(file, bytes, closed) {
   const demuxer = new Demuxer(await startFilmWorker(closed), bytes, closed);
   /** @type {Track[]} */
   const all = await demuxer.ask("open", file.size);
-  const kinds = (file.viewer === "video" ? ["video", "audio"] : ["audio"]).filter((kind) => all.some((track) => track.kind === kind));
-  const tracks = kinds.flatMap((kind) => all.find((track) => track.kind === kind && Source?.isTypeSupported(track.type)) ?? []);
+  found.isCut = all.some((track) => track.isCut);
+  // A further track never stands in for the first of its kind: it may be the voice that the first one replaces.
+  const firsts = (file.viewer === "video" ? ["video", "audio"] : ["audio"]).flatMap((kind) => all.find((track) => track.kind === kind) ?? []);
+  const tracks = firsts.filter((track) => Source?.isTypeSupported(track.type));
   if (tracks.length === 0) throw new Unstreamable("MediaSource takes none of its tracks");
   const seconds = await demuxer.ask("choose", tracks.map(({ id }) => id));
-  const leftOut = kinds.filter((kind) => !tracks.some((track) => track.kind === kind));
-  return { film: { demuxer, bytes, tracks, seconds, byteRate: seconds ? file.size / seconds : 0 }, leftOut };
+  const secondsLost = await demuxer.ask("secondsLost");
+  if (secondsLost > 0 && KEEPS_TO_EDITS && canOpenFile(file)) throw new Unstreamable("it is cut between two key frames");
+  const lacksSound = firsts.some((track) => track.kind === "audio" && !tracks.includes(track));
+  const warning = joined([lacksSound && NO_SOUND, secondsLost > 0 && t("the-start-is-not-played", { time: duration(Math.ceil(secondsLost)) })].filter(Boolean), "\n");
+  return { film: { demuxer, bytes, tracks, start: secondsLost, seconds, byteRate: seconds ? file.size / seconds : 0 }, warning };
 }
 
 /** @type {(film: Film, element: HTMLMediaElement, size: number) => Phrase | string} */
-function adviceFor({ bytes, byteRate }, { buffered, currentTime, duration }, size) {
+function adviceFor({ bytes, byteRate }, { buffered, currentTime, duration: seconds }, size) {
   const bufferedSeconds = buffered.length > 0 ? Math.max(0, buffered.end(buffered.length - 1) - currentTime) : 0;
   if (bytes.hasReachedEnd) return "";
   const heldBytes = bufferedSeconds * byteRate + bytes.heldAhead;
-  return advice(outlook({ secondsLeft: duration - currentTime, byteRate, heldBytes, heldBytesMax: AHEAD_BYTES }, lineSteps()), fetchSeconds(size));
+  return advice(outlook({ secondsLeft: seconds - currentTime, byteRate, heldBytes, heldBytesMax: AHEAD_BYTES }, lineSteps()), fetchSeconds(size));
 }
 
 /** @type {(file: File, closed: AbortSignal) => HTMLVideoElement} */

@@ -41,12 +41,12 @@ export function describe({ id, counts, idleExcludes, base, cost: notice, summary
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
   const own = bytes(size - (index?.bytes ?? 0));
   const paths = counts && { length: counts[1], slice: (from) => attempt("publish-error", () => call("review-paths", { id, from })) };
-  const hidden = kinds.find(({ topic }) => topic === "covered");
+  const hidden = kinds.filter(({ topic }) => topic === "covered");
   const positions = kinds.find(({ kind }) => kind === "GPS position");
-  const others = kinds.filter((kind) => kind !== hidden && kind !== positions);
+  const others = kinds.filter((kind) => !hidden.includes(kind) && kind !== positions);
   return [
-    ...(hidden ? coveredText(hidden, files) : []),
-    ...(positions ? [make("p", { className: "caution strong" }, t("files-say-where-they-were")), ...detailLists([positions], files)] : []),
+    ...hidden.flatMap((kind) => onlyHidden(kind, files)),
+    ...(positions ? [make("p", { className: "caution strong" }, t("files-say-where-they-were")), ...detailLists([positions], files), make("p", {}, t("how-to-remove-positions"))] : []),
     strong(counts ? t("to-publish-folder", { name: foreign(name), count: counts[0], size: own }) : t("to-publish-file", { name: foreign(name), size: own })),
     ...idleExcludes.map((pattern) => make("p", { className: "caution" }, t("nothing-in-the-folder-fits", { pattern: foreign(pattern) }))),
     base !== null && make("p", {}, t("this-is-a-new-edition", { base: foreign(base) })),
@@ -87,9 +87,9 @@ function stallAdvice({ visit_rate, next_step }) {
   return t("video-will-stall", { megabits, command: foreign(next_step.slice(next_step.indexOf("ffmpeg"))) });
 }
 
-function coveredText(kind, files) {
-  const warning = make("p", { className: "caution strong" }, t("text-is-covered"));
-  return [warning, ...detailLists([kind], files), make("p", {}, t("how-to-remove-covered-text"))];
+function onlyHidden(kind, files) {
+  const [warning, advice] = kind.kind === "covered text" ? [t("text-is-covered"), t("how-to-remove-covered-text")] : [t("media-is-hidden"), t("how-to-remove-hidden-media")];
+  return [make("p", { className: "caution strong" }, warning), ...detailLists([kind], files), make("p", {}, advice)];
 }
 
 function detailLists(kinds, files) {

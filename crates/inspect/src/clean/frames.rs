@@ -10,6 +10,7 @@ use super::{
     Refusal::{Damaged, Unlisted},
     Result,
 };
+use crate::input::Input;
 
 const FILLER_MESSAGE: u8 = 3;
 const REGISTERED_MESSAGE: usize = 4;
@@ -43,7 +44,9 @@ impl Coding {
         let width = match self {
             Self::Plain => return Ok(()),
             Self::Aac => {
-                clean_aac(frames);
+                // ffmpeg puts its version into the filler of some frames. Sound has that shape by
+                // chance about once in 2^50 bytes.
+                blank_version(frames, b"\0Lavc");
                 return Ok(());
             }
             Self::H264(width) | Self::H264FullChroma(width) | Self::H265(width) => width,
@@ -57,6 +60,24 @@ impl Coding {
             frames = rest;
         }
         Ok(())
+    }
+
+    /// Whether a decoder forgets all earlier frames at this key frame.
+    pub(super) fn starts_afresh(self, mut frame: Input) -> Result<bool> {
+        let (Self::H264(width) | Self::H264FullChroma(width) | Self::H265(width)) = self else {
+            return Ok(true);
+        };
+        while !frame.is_empty() {
+            let len = frame.be(width.clamp(1, 4).into())?;
+            let first = frame.split(len)?.be(1).unwrap_or(0);
+            // The standards call such a slice IDR.
+            if matches!((self, first >> 1 & 63), (Self::H265(_), 19 | 20))
+                || !matches!(self, Self::H265(_)) && first & 31 == 5
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Some phones put several units under one length, with start codes between them.
@@ -185,17 +206,15 @@ fn unescape(escaped: &[u8]) -> Vec<u8> {
     escaped.iter().enumerate().filter(is_kept).map(|(_, byte)| *byte).collect()
 }
 
-/// ffmpeg puts its version into the filler of some frames. Sound has that shape by chance about
-/// once in 2^50 bytes.
-fn clean_aac(mut frames: &mut [u8]) {
-    const NAME: &[u8] = b"\0Lavc";
-    while let Some(at) = memmem::find(frames, NAME) {
-        let version = frames[at + NAME.len()..].iter();
+/// Writes zeros over each `name` that a version follows, and over that version.
+pub fn blank_version(mut bytes: &mut [u8], name: &[u8]) {
+    while let Some(at) = memmem::find(bytes, name) {
+        let version = bytes[at + name.len()..].iter();
         let digits = version.take_while(|byte| matches!(byte, b'0'..=b'9' | b'.')).count();
-        let (note, rest) = frames[at..].split_at_mut(NAME.len() + digits);
+        let (note, rest) = bytes[at..].split_at_mut(name.len() + digits);
         if digits >= 5 {
             note.fill(0);
         }
-        frames = rest;
+        bytes = rest;
     }
 }

@@ -33,10 +33,31 @@ const WEBP_HAS_PROFILE: u8 = 0x20;
 const WEBP_HAS_EXIF: u8 = 0x08;
 const WEBP_HAS_ALPHA_OR_FRAMES: u8 = 0x12;
 
-/// A block of Exif that only says how to turn the picture, if `old` says that.
-fn orientation_alone(old: Input) -> Option<Vec<u8>> {
-    let start = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0";
-    Some([&start[..], &[exif::orientation(old)?], &[0; 6]].concat())
+/// A block of Exif that only says how to turn the picture and that its colours are Adobe RGB, as
+/// far as `old` says either.
+fn looks_alone(old: Input) -> Option<Vec<u8>> {
+    let short = |tag: u16, value: u16| field(tag, 3, 1, (u32::from(value) << 16).to_be_bytes());
+    let pointer = |tag, to: usize| field(tag, 4, 1, (to as u32).to_be_bytes());
+    // Where a directory with so many fields ends.
+    let end = |start: usize, count: usize| start + 6 + 12 * count;
+    let mut main = Vec::from_iter(exif::orientation(old).map(|it| short(0x112, it.into())));
+    let mut further = Vec::new();
+    if exif::is_adobe_rgb(old) {
+        let second = end(8, main.len() + 1);
+        main.push(pointer(0x8769, second));
+        // The colour space is "uncalibrated", and the third directory names it.
+        further.extend(directory(&[short(0xa001, 0xffff), pointer(0xa005, end(second, 2))]));
+        further.extend(directory(&[field(1, 2, 4, *b"R03\0")]));
+    }
+    (!main.is_empty()).then(|| [&b"MM\0*\0\0\0\x08"[..], &directory(&main), &further].concat())
+}
+
+fn field(tag: u16, kind: u16, count: u32, value: [u8; 4]) -> Vec<u8> {
+    [&tag.to_be_bytes()[..], &kind.to_be_bytes(), &count.to_be_bytes(), &value].concat()
+}
+
+fn directory(fields: &[Vec<u8>]) -> Vec<u8> {
+    [&(fields.len() as u16).to_be_bytes()[..], &fields.concat(), &[0; 4]].concat()
 }
 
 /// Plans the first picture. Those after it, such as a depth map, and any video are left out.
@@ -92,7 +113,7 @@ pub fn jpeg(mut input: Input, copy: &mut Pieces) -> Result<Medium> {
     if let Some(density) = density {
         segment(0xe0, &[&density.bytes()?, &[0, 0]]);
     }
-    if let Some(exif) = first_exif.and_then(orientation_alone) {
+    if let Some(exif) = first_exif.and_then(looks_alone) {
         segment(0xe1, &[b"Exif\0\0", &exif]);
     }
     profile_pieces.sort_by_key(|(number, _)| *number);
@@ -138,7 +159,7 @@ pub fn png(mut input: Input, copy: &mut Pieces) -> Result<Medium> {
                 copy.keep(whole);
             }
             b"eXIf" => {
-                if let Some(exif) = orientation_alone(body) {
+                if let Some(exif) = looks_alone(body) {
                     copy.write(&png_chunk(&id, &exif));
                 }
             }
@@ -203,7 +224,7 @@ pub fn webp(mut input: Input, copy: &mut Pieces) -> Result<Medium> {
                 flags |= if new.len() > 0 { WEBP_HAS_PROFILE } else { 0 };
             }
             b"EXIF" if header.is_some() => {
-                new.write(&orientation_alone(body).unwrap_or_default());
+                new.write(&looks_alone(body).unwrap_or_default());
                 flags |= if new.len() > 0 { WEBP_HAS_EXIF } else { 0 };
             }
             _ => {}

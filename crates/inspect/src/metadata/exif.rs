@@ -39,6 +39,18 @@ pub fn orientation(mut input: Input) -> Option<u8> {
     (2..=8).contains(&value).then_some(value as u8)
 }
 
+/// Whether a block of Exif says that the colours are Adobe RGB, as cameras do without a profile.
+pub fn is_adobe_rgb(mut input: Input) -> bool {
+    input.strip(b"Exif\0\0");
+    let index = || {
+        let (tiff, first) = Tiff::open(input).ok()?;
+        let find = |offset, tag| tiff.fields(offset).ok()?.0.into_iter().find(|it| it.tag == tag);
+        let follow = |offset, tag| tiff.integers(&find(offset, tag)?).ok()?.first().copied();
+        find(follow(follow(first, 0x8769)?, 0xa005)?, 1)?.value.ok()
+    };
+    index().is_some_and(|it| it.starts_with(b"R03"))
+}
+
 /// Checks every directory, and lists the bytes that none of them points to.
 pub fn directories(input: Input, first_table: Table, scan: &mut Scan) -> Result {
     let (tiff, first) = Tiff::open(input)?;

@@ -16,13 +16,13 @@ const TURNED: &[u8] = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0\x06\0\0\
 const SLICE: &[u8] = b"\x65a slice";
 const SOUND: &[u8] = b"\xde\x02\0Lavc59.37.100\0sound";
 
-fn clean(file: &[u8]) -> Result<Vec<u8>, Refusal> {
+pub fn clean(file: &[u8]) -> Result<Vec<u8>, Refusal> {
     let mut copy = Vec::new();
     plan(Cursor::new(file)).unwrap()?.follow(Cursor::new(file), &mut copy).unwrap()?;
     Ok(copy)
 }
 
-fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
+pub fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
     bytes.windows(part.len()).position(|it| it == part)
 }
 
@@ -127,7 +127,7 @@ fn track(number: usize, kind: &[u8; 4], entry: &[u8], samples: &[(usize, usize)]
     ];
     let handler = boxed(b"hdlr", &join![[0; 8], kind, [0; 12], SECRET]);
     let media = join![handler, boxed(b"minf", &boxed(b"stbl", &tables))];
-    let header = boxed(b"tkhd", &join![be(0), SECRET, [0; 3], be(number), b"matrix"]);
+    let header = boxed(b"tkhd", &join![be(1), SECRET, [0; 3], be(number), b"matrix"]);
     boxed(b"trak", &join![header, boxed(b"mdia", &media), boxed(b"udta", &boxed(b"name", SECRET))])
 }
 
@@ -205,6 +205,19 @@ fn a_jpeg_keeps_its_pixels_orientation_and_colours() {
     assert!(copy.ends_with(&join![jpeg_picture(), b"\xff\xd9"]));
     assert!(find(&copy, &segment(0xe1, &join![b"Exif\0\0", TURNED])).is_some());
     assert!(find(&copy, b"XYZ \0\0\0\0red!").is_some());
+}
+
+/// B5035.
+#[test]
+fn a_jpeg_keeps_its_mark_of_adobe_rgb() {
+    let exif = join![
+        tiff(&[(0x8769, 4, &le(26))]),
+        directory(26, &[(0xa005, 4, &le(44))]),
+        directory(44, &[(1, 2, b"R03\0")]),
+    ];
+    let picture = join![jpeg_picture(), segment(0xfe, SECRET), b"\xff\xd9"];
+    let copy = cleaned(&join![b"\xff\xd8", segment(0xe1, &join![b"Exif\0\0", exif]), picture]);
+    assert!(find(&copy, b"R03\0").is_some());
 }
 
 #[test]

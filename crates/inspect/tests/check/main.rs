@@ -5,6 +5,7 @@ mod build;
 mod cleaning;
 mod covered;
 mod documents;
+mod hidden_media;
 mod limits;
 mod media;
 mod spellings;

@@ -117,6 +117,20 @@ fn an_unknown_field_of_metadata_is_still_shown() {
     assert_holds(&jpeg(&segment(0xe1, &join![XMP_PREFIX, packet])), &details, &[]);
 }
 
+/// B5034.
+#[test]
+fn coordinates_are_a_position_under_any_name() {
+    let found = |name: &str, value: &str| {
+        let tag = id3_frame(b"TXXX", &join![[0], name, [0], value]);
+        Vec::from_iter(report(&mp3(&tag)).details.into_iter().map(|it| it.kind.label()))
+    };
+    for (name, value) in [("location", "10.5, -20.5"), ("location-eng", "+10.5000+020.5000/")] {
+        assert_eq!(found(name, value), ["GPS position"], "{name}");
+    }
+    assert_eq!(found("location", "Dock 10.5"), ["place"]);
+    assert!(!found("gain", "-10.5, -20.5").contains(&"GPS position"));
+}
+
 #[test]
 fn makers_notes_give_their_owner_and_count_as_unread() {
     let unread = [("Exif > maker's notes", UnknownFormat)];

@@ -37,6 +37,7 @@ pub fn run(args: Args) -> Result<()> {
             Ok(copy) => {
                 cleaned += 1;
                 describe(&copy, original, &mut io::stdout())?;
+                warn_of_hidden(&copy);
             }
             Err(why) => {
                 left_out += 1;
@@ -67,6 +68,14 @@ fn files_to_clean(args: &Args) -> Result<Vec<PathBuf>> {
         eprintln!("Skipped: {} ({})", printable_path(&entry.path), entry.reason);
     }
     Ok(listing.files)
+}
+
+fn warn_of_hidden(copy: &Saved) {
+    if !copy.hidden.is_empty() {
+        let (path, hidden) = (printable_path(&copy.path), copy.hidden.join("; "));
+        eprintln!("WARNING: {path} still has hidden picture or sound: {hidden}.");
+        eprintln!("Recode it with `ffmpeg -i COPY recoded.mp4`, and clean that.");
+    }
 }
 
 fn describe(copy: &Saved, original: &Path, out: &mut impl Write) -> io::Result<()> {

@@ -12,6 +12,7 @@
  * @property {number} id
  * @property {"video" | "audio"} kind
  * @property {string} type Its media type, with its codecs.
+ * @property {boolean} [isCut] Whether an edit list leaves out its start or a part in the middle.
  */
 
 /**
@@ -26,8 +27,9 @@
 
 /**
  * @typedef {object} Container
- * @property {Track[]} tracks
+ * @property {Track[]} tracks Those that are switched on.
  * @property {(ids: number[]) => Promise<number | null>} choose Names the tracks to play. Gives the seconds that they last, if known.
+ * @property {() => Promise<number>} [secondsLost] How much of the start is missing from its segments.
  * @property {(seconds: number) => Landmark} landmarkBefore
  * @property {(seconds: number) => AsyncGenerator<Segment, void>} segmentsFrom From the landmark before that time, headers first.
  */

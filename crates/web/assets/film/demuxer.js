@@ -60,7 +60,7 @@ export class Demuxer {
   }
 
   /**
-   * @param {"open" | "choose" | "landmarkBefore" | "seek" | "next"} name
+   * @param {"open" | "choose" | "secondsLost" | "landmarkBefore" | "seek" | "next"} name
    * @param {unknown} [value]
    * @returns {Promise<any>}
    */

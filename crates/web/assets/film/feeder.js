@@ -26,6 +26,7 @@ export const Source = globalThis.MediaSource ?? /** @type {any} */ (globalThis).
  * @property {Demuxer} demuxer
  * @property {ReadAhead} bytes
  * @property {Track[]} tracks Those to play.
+ * @property {number} start Where playing can begin. A trimmed film may have nothing for its first seconds.
  * @property {number | null} seconds
  * @property {number} byteRate What a second of it takes, on average. It is 0 if that is not known.
  */
@@ -80,11 +81,14 @@ export class Feeder {
     };
     const timer = setInterval(watch, TICK_MS);
     page.closed.addEventListener("abort", () => clearInterval(timer));
-    this.#restart(0);
+    const first = film.start > 0 ? film.start + NUDGE_SECONDS : 0;
+    if (first > 0) element.currentTime = first;
+    this.#restart(first);
   }
 
   #followSeek() {
     const seconds = this.element.currentTime;
+    if (seconds < this.film.start) return void (this.element.currentTime = this.film.start + NUDGE_SECONDS);
     const isUnderWay = seconds >= this.#from && seconds <= Math.max(this.#sought, this.#bufferedEnd()) + GAP_SECONDS_MAX;
     if (!isUnderWay) this.#restart(seconds);
   }

@@ -8,14 +8,21 @@ import { Fragments, Table } from "./mp4-samples.js";
 /** @import {Container, File, Segment, Track} from "./container.js" */
 /** @import {Sample} from "./mp4-boxes.js" */
 /**
- * A track that is played. `shift` is the seconds to add to its own times.
- * @typedef {{id: number, scale: number, shift: number, table: Table, header: Uint8Array}} Played
+ * A track that is played. `shift` is the seconds to add to its own times. With that, its edit list shows it from `start` to `end`.
+ * @typedef {{id: number, isSound: boolean, scale: number, shift: number, start: number, end: number, table: Table, header: Uint8Array}} Played
  */
 
 /** Short, so that the first frame waits for little more than itself. */
 const FRAGMENT = { seconds: 0.25, samples: 1000, bytes: 1 << 20 };
 /** MediaSource plays only where every track has something, so tracks may differ by no more than this. */
 const SECONDS_APART_MAX = { atStart: 1, atEnd: 10 };
+/** An edit's times are rounded to the movie's ticks. */
+const ROUNDING_SECONDS = 0.002;
+/** A decoder of sound needs a frame or two from before a cut, and plays nothing of them. */
+const LEAD_IN_SECONDS = 0.3;
+/** An uncut track's edit starts a few frames in too, by its encoder's delay. */
+const DELAY_SECONDS_MAX = 0.5;
+const TRACK_IS_ON = 0x1;
 const KINDS = new Map(/** @type {const} */ ([["vide", "video"], ["soun", "audio"]]));
 
 /** @type {(file: File) => Promise<Container>} */
@@ -48,20 +55,44 @@ class Mp4 {
     const { movie } = this;
     this.#played = ids.map((id) => prepared(movie, movie.getTrackById(id)));
     const [leader] = this.#played;
-    if (leader.table.count > 0) {
-      // Frames that an edit has cut off the start are needed to decode the next, so they are shown too.
-      const early = Math.min(0, shownAt(leader, 0));
-      for (const track of this.#played) track.shift -= early;
-    }
     if (movie.moov.mvex) {
       this.#fragments = new Fragments(this.file, movie.moov, this.headerEnd, leader);
       await this.#fragments.readIndex();
-      return this.#fragments.seconds;
+      const end = Math.max(...this.#played.map((track) => track.end));
+      return this.#fragments.seconds && Math.min(this.#fragments.seconds, end);
     }
-    const ends = this.#played.map(({ table, scale, shift }) => table.times[table.count] / scale + shift);
-    const isLate = this.#played.some((track) => !(shownAt(track, 0) <= SECONDS_APART_MAX.atStart));
+    const ends = this.#played.map(({ table, scale, shift, end }) => Math.min(end, table.times[table.count] / scale + shift));
+    const isLate = this.#played.some((track) => !(Math.max(track.start, shownAt(track, 0)) <= SECONDS_APART_MAX.atStart));
     if (isLate || Math.max(...ends) - Math.min(...ends) > SECONDS_APART_MAX.atEnd) throw new Error("its tracks differ in length");
     return Math.max(...ends);
+  }
+
+  /** MediaSource cannot decode frames without showing them, so after a cut the picture begins with a key frame. */
+  async secondsLost() {
+    const [leader] = this.#played;
+    if (leader.isSound) return 0;
+    let isCut = false;
+    for await (const samples of this.#leadersSamples()) {
+      for (const { cts, is_sync } of samples) {
+        const late = cts / leader.scale + leader.shift - leader.start;
+        if (late < -ROUNDING_SECONDS) isCut = true;
+        else if (is_sync) return isCut && late > ROUNDING_SECONDS ? late : 0;
+      }
+    }
+    throw new Error("no key frame follows its cut");
+  }
+
+  async *#leadersSamples() {
+    const [{ id, table, start, shift }] = this.#played;
+    yield table.samplesFrom(0);
+    // Only an edit list can cut a film, and without one no fragment need be fetched for this.
+    if (shift === start) yield [{ cts: 0, is_sync: true }];
+    for await (const samples of this.#fragments?.from(this.headerEnd, this.#firstTimes()) ?? []) yield samples.get(id) ?? [];
+  }
+
+  /** When each track's first fragment begins. */
+  #firstTimes() {
+    return new Map(this.#played.map(({ id, table }) => [id, table.times[table.count]]));
   }
 
   /** @param {number} seconds */
@@ -70,7 +101,7 @@ class Mp4 {
     const fragment = this.#fragmentBefore(seconds);
     if (fragment) return { seconds: Math.max(0, fragment.seconds + leader.shift), offset: fragment.offset };
     const at = keyBefore(leader, seconds);
-    return { seconds: shownAt(leader, at), offset: leader.table.offsets[at] };
+    return { seconds: Math.max(0, shownAt(leader, at)), offset: leader.table.offsets[at] };
   }
 
   /** None if that time is in the tables, which a fragmented file may have too. @param {number} seconds */
@@ -85,13 +116,13 @@ class Mp4 {
     const played = this.#played;
     for (const { id, header, shift } of played) yield { id, bytes: header.slice(), shift };
     const fragment = this.#fragmentBefore(seconds);
+    const cuts = played.map(cutterFor);
     if (!fragment) {
       const start = Math.min(seconds, this.landmarkBefore(seconds).seconds);
-      yield* this.#inTurn(played.map((track, at) => track.table.samplesFrom(keyBefore(track, at === 0 ? seconds : start))), seconds);
+      yield* this.#inTurn(played.map((track, at) => cuts[at](track.table.samplesFrom(keyBefore(track, at === 0 ? seconds : start)))), seconds);
     }
-    const firstTimes = new Map(played.map(({ id, table }) => [id, table.times[table.count]]));
-    for await (const samples of this.#fragments?.from(fragment?.offset ?? this.headerEnd, firstTimes) ?? []) {
-      yield* this.#inTurn(played.map(({ id }) => samples.get(id) ?? []), seconds);
+    for await (const samples of this.#fragments?.from(fragment?.offset ?? this.headerEnd, this.#firstTimes()) ?? []) {
+      yield* this.#inTurn(played.map(({ id }, at) => cuts[at](samples.get(id) ?? [])), seconds);
     }
   }
 
@@ -124,23 +155,53 @@ class Mp4 {
 /** @type {(trak: any) => Track[]} */
 function described(trak) {
   const kind = KINDS.get(trak.mdia.hdlr.handler);
-  if (!kind) return [];
+  if (!kind || !(trak.tkhd.flags & TRACK_IS_ON)) return [];
   const { stsd, stsz } = trak.mdia.minf.stbl;
   if (stsd.entries.length !== 1) throw new Error("a track changes its coding");
   const codec = stsz ? stsd.entries[0].getCodec().replace(/^(Opus|fLaC)$/, (/** @type {string} */ name) => name.toLowerCase()) : "none";
-  return [{ id: trak.tkhd.track_id, kind, type: `${kind}/mp4; codecs="${codec}"` }];
+  const parts = (trak.edts?.elst?.entries ?? []).filter((/** @type {any} */ edit) => edit.media_time >= 0);
+  const isCut = parts.length > 1 || parts[0]?.media_time > DELAY_SECONDS_MAX * trak.mdia.mdhd.timescale;
+  return [{ id: trak.tkhd.track_id, kind, isCut, type: `${kind}/mp4; codecs="${codec}"` }];
 }
 
 /** @type {(movie: any, trak: any) => Played} */
 function prepared(movie, trak) {
   const scale = trak.mdia.mdhd.timescale;
-  // An edit list may begin with a pause, and then says where in the track to start.
-  const edits = [...(trak.edts?.elst?.entries ?? [])];
-  const pause = edits[0]?.media_time === -1 ? edits.shift().segment_duration / movie.moov.mvhd.timescale : 0;
-  if (edits.length > 1) throw new Error("its edits cut it into parts");
-  const shift = pause - (edits[0]?.media_time ?? 0) / scale;
   const table = new Table(trak.mdia.minf.stbl);
-  return { id: trak.tkhd.track_id, scale, shift, table, header: headerOf(movie, trak) };
+  // An edit list may begin with a pause, and then says which part of the track to play.
+  const edits = [...(trak.edts?.elst?.entries ?? [])];
+  /** @param {any} edit */
+  const secondsOf = (edit) => edit.segment_duration / movie.moov.mvhd.timescale;
+  const hasPause = edits[0]?.media_time === -1;
+  const start = hasPause ? secondsOf(edits.shift()) : 0;
+  const [edit] = edits;
+  const isPlain = edit ? edit.media_time >= 0 && edit.media_rate_integer === 1 && edit.media_rate_fraction === 0 : !hasPause;
+  if (edits.length > 1 || !isPlain) throw new Error("its edits do more than trim it");
+  // A recorder writes its tables before it knows how many fragments will follow them.
+  const isOpen = !edit?.segment_duration || (movie.moov.mvex && table.count > 0);
+  const end = isOpen ? Infinity : start + secondsOf(edit);
+  const shift = start - (edit?.media_time ?? 0) / scale;
+  return { id: trak.tkhd.track_id, isSound: trak.mdia.hdlr.handler === "soun", scale, shift, start, end, table, header: headerOf(movie, trak) };
+}
+
+/**
+ * Gives a filter that passes only the samples which the track's edit list shows, and which can be decoded without the others.
+ * @type {(track: Played) => (samples: Iterable<Sample>) => Generator<Sample>}
+ */
+function cutterFor({ isSound, scale, shift, start, end }) {
+  // MediaSource itself drops sound from before the film's start.
+  const from = start - (isSound && start === 0 ? LEAD_IN_SECONDS : ROUNDING_SECONDS);
+  let hasBegun = false;
+  let hasEnded = false;
+  return function* (samples) {
+    for (const sample of samples) {
+      const seconds = sample.cts / scale + shift;
+      hasBegun ||= (isSound || sample.is_sync) && seconds >= from;
+      hasEnded ||= seconds >= end - ROUNDING_SECONDS;
+      if (hasEnded) return;
+      if (hasBegun && seconds >= from) yield sample;
+    }
+  };
 }
 
 /** @type {(track: Played, at: number) => number} */

@@ -9,7 +9,7 @@ import { ascii, lastBefore, readExactly, slices, viewOf } from "./container.js";
 const ID = {
   segment: 0x18538067, seekHead: 0x114d9b74, seek: 0x4dbb, seekId: 0x53ab, seekPosition: 0x53ac,
   info: 0x1549a966, timestampScale: 0x2ad7b1, duration: 0x4489,
-  tracks: 0x1654ae6b, trackEntry: 0xae, codecId: 0x86, cluster: 0x1f43b675,
+  tracks: 0x1654ae6b, trackEntry: 0xae, codecId: 0x86, flagEnabled: 0xb9, cluster: 0x1f43b675,
   cues: 0x1c53bb6b, cuePoint: 0xbb, cueTime: 0xb3, cuePositions: 0xb7, cueCluster: 0xf1,
 };
 const CODECS = new Map([["V_VP8", "vp8"], ["V_VP9", "vp9"], ["V_AV1", "av01.0.04M.08"], ["A_OPUS", "opus"], ["A_VORBIS", "vorbis"]]);
@@ -59,7 +59,11 @@ export async function openWebm(file) {
   /** @param {number} id */
   const part = (id) => children(header.subarray(segment.body), id)[0];
 
-  const names = children(part(ID.tracks), ID.trackEntry).map((entry) => ascii(children(entry, ID.codecId)[0]));
+  const entries = children(part(ID.tracks), ID.trackEntry);
+  const names = entries.map((entry) => ascii(children(entry, ID.codecId)[0]));
+  // MediaSource takes the first track of each kind, whatever their switches say.
+  const isAnyOff = entries.some((entry) => children(entry, ID.flagEnabled).some((flag) => unsigned(flag) === 0));
+  if (isAnyOff || new Set(names.map((name) => name[0])).size < names.length) throw new Error("its tracks must be chosen from");
   const kind = names.some((name) => name.startsWith("V_")) ? "video" : "audio";
   const type = `${kind}/webm; codecs="${names.map((name) => CODECS.get(name) ?? "none").join(",")}"`;
   const tickSeconds = (numberIn(part(ID.info), ID.timestampScale) || NANOSECONDS_A_TICK) / 1e9;

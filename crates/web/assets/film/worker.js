@@ -40,6 +40,7 @@ const answers = {
     return container.tracks;
   },
   choose: (ids) => container.choose(ids),
+  secondsLost: () => container.secondsLost?.() ?? 0,
   landmarkBefore: (seconds) => container.landmarkBefore(seconds),
   seek(seconds) {
     segments = container.segmentsFrom(seconds);

@@ -13,15 +13,15 @@ use crate::{
         Result,
         frames::Coding,
     },
-    formats::mp4::items::{each_location, entries, id_and_type},
+    formats::mp4::{
+        hidden::ALPHA,
+        items::{each_location, entries, id_and_type},
+    },
     input::Input,
 };
 
 /// The properties of size, cropping, turning and layers. Those of a video are kept too.
 const LISTED_PROPERTIES: &[u8] = b"ispe irot imir pixi rloc a1op a1lx lsel";
-/// What an auxiliary picture is called if it holds transparency.
-const ALPHA: [&[u8]; 2] =
-    [b"urn:mpeg:hevc:2015:auxid:1\0", b"urn:mpeg:mpegB:cicp:systems:auxiliary:alpha\0"];
 const LINKS_MAX: usize = 100_000;
 
 /// One item's links of one kind to others.

@@ -3,14 +3,16 @@
 //! Their tables give offsets into the file, so all that is kept stays in its place. The tables are
 //! written anew with only the listed boxes, and every byte that they do not point to becomes zero.
 
+mod clock;
 mod items;
 mod movie;
 mod sample_entry;
 mod samples;
+mod trimming;
 
 use super::{
     Medium,
-    Refusal::{Damaged, TooLarge},
+    Refusal::{Damaged, Layout, TooLarge},
     Result,
     frames::Coding,
     plan::{Piece, Pieces},
@@ -93,7 +95,8 @@ pub fn plan(file: Input, copy: &mut Pieces) -> Result<Medium> {
             }
             b"moov" if tracks.is_none() => {
                 let tracks = tracks.insert(movie::Tracks::default());
-                movie::clean(file.of_bytes(&load(body)?), tracks, &mut runs)?
+                let new = movie::clean(file, file.of_bytes(&load(body)?), tracks, &mut runs)?;
+                clock::from_zero(file.of_bytes(&new))?
             }
             b"moof" => {
                 let tracks = tracks.as_ref().ok_or(Damaged)?;
@@ -107,7 +110,7 @@ pub fn plan(file: Input, copy: &mut Pieces) -> Result<Medium> {
         kept.push(Kept { start, bytes, media_end: None });
     }
     if runs.is_empty() && !has_items {
-        return Err(Damaged);
+        return Err(if tracks.is_some_and(|it| it.has_lost_hidden) { Layout } else { Damaged });
     }
     lay_out(kept, runs, copy)?;
     Ok(match tracks {
@@ -122,8 +125,14 @@ pub fn plan(file: Input, copy: &mut Pieces) -> Result<Medium> {
 /// Puts each box and each run where the original has it.
 fn lay_out(kept: Vec<Kept>, mut runs: Vec<Run>, copy: &mut Pieces) -> Result {
     runs.sort_unstable();
-    // The tiles of a picture may share their bytes.
-    runs.dedup();
+    // The tiles of a picture may share their bytes, and so may a still picture and a first frame.
+    runs.dedup_by(|next, last| {
+        let is_shared = next.coding == last.coding && next.start - last.start < last.len;
+        if is_shared {
+            last.len = last.len.max(next.len.saturating_add(next.start - last.start));
+        }
+        is_shared
+    });
     let mut runs = runs.into_iter().peekable();
     for Kept { start, bytes, media_end } in kept {
         match start - copy.len() {

@@ -1,19 +1,20 @@
-//! A movie's tracks. Those of picture and sound stay. Those of positions, sensors, subtitles and
-//! time codes go, with their samples.
+//! A movie's tracks. Those of picture and sound stay, unless they are switched off. Those of
+//! positions, sensors, subtitles and time codes go, with their samples.
 
 use std::collections::BTreeMap;
 
 use super::{
-    Run, blanked_after, boxes, if_listed, needed, rebuilt,
+    Run, blanked_after, boxes, child, if_listed, needed, rebuilt,
     sample_entry::{self, Entry},
     samples,
+    trimming::{Source, Trimmed, trim},
 };
 use crate::{
     clean::{
         Refusal::{Damaged, Layout},
         Result,
     },
-    formats::mp4::{handler_of, is_among},
+    formats::mp4::{handler_of, hidden::is_switched_on, is_among, number_after_times, times_end},
     input::Input,
 };
 
@@ -30,6 +31,8 @@ pub struct Tracks {
     /// What a fragment of each track may leave unsaid.
     pub defaults: BTreeMap<u64, Defaults>,
     pub has_video: bool,
+    /// Whether a track was left out because it is not played.
+    pub has_lost_hidden: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -45,11 +48,35 @@ impl Tracks {
     }
 }
 
-/// The new contents of a `moov` box.
-pub fn clean(movie: Input, tracks: &mut Tracks, runs: &mut Vec<Run>) -> Result<Vec<u8>> {
+/// The new contents of a `moov` box, which are no longer than the old.
+pub fn clean(
+    file: Input,
+    movie: Input,
+    tracks: &mut Tracks,
+    runs: &mut Vec<Run>,
+) -> Result<Vec<u8>> {
+    let mut own_runs = Vec::new();
+    // The times of fragments are spread over the whole file, so their samples stay.
+    let to_trim = child(movie, b"mvex")?.is_none().then_some(Source { file, movie });
+    let mut new = header(movie, to_trim, tracks, &mut own_runs)?;
+    // A cut inside a chunk adds a row to a table, for which there may be no room.
+    if new.len() as u64 > movie.len() {
+        (*tracks, own_runs) = Default::default();
+        new = header(movie, None, tracks, &mut own_runs)?;
+    }
+    runs.append(&mut own_runs);
+    Ok(new)
+}
+
+fn header(
+    movie: Input,
+    to_trim: Option<Source>,
+    tracks: &mut Tracks,
+    runs: &mut Vec<Run>,
+) -> Result<Vec<u8>> {
     let mut new = rebuilt(movie, |id, body| match id {
         b"mvhd" => without_times(body).map(Some),
-        b"trak" => track(body, tracks, runs),
+        b"trak" => track(body, to_trim, tracks, runs),
         // The whole header, packed.
         b"cmov" => Err(Layout),
         _ => Ok(None),
@@ -77,20 +104,37 @@ fn fragment_defaults(parent: Input, tracks: &mut Tracks) -> Result<Vec<u8>> {
     })
 }
 
-fn track(track: Input, tracks: &mut Tracks, runs: &mut Vec<Run>) -> Result<Option<Vec<u8>>> {
+/// It is trimmed only if its source is given.
+fn track(
+    track: Input,
+    to_trim: Option<Source>,
+    tracks: &mut Tracks,
+    runs: &mut Vec<Run>,
+) -> Result<Option<Vec<u8>>> {
     let handler = handler_of(track)?;
     if !is_among(b"vide soun pict auxv", &handler) {
         return Ok(None);
     }
+    if !is_switched_on(track)? {
+        tracks.has_lost_hidden = true;
+        return Ok(None);
+    }
     let is_sound = &handler == b"soun";
-    tracks.has_video |= !is_sound;
-    let tables = needed(track, &[b"mdia", b"minf", b"stbl"])?;
     let mut entries = Vec::new();
-    let descriptions =
-        sample_entry::clean_all(needed(tables, &[b"stsd"])?, is_sound, &mut entries)?;
-    samples::of_tables(tables, &entries, runs)?;
-    let header = needed(track, &[b"tkhd"])?;
-    tracks.entries.insert(header.after(times_end(header)?)?.be(4)?, entries);
+    let descriptions = needed(track, &[b"mdia", b"minf", b"stbl", b"stsd"])?;
+    let descriptions = sample_entry::clean_all(descriptions, is_sound, &mut entries)?;
+    let trimmed = to_trim.map_or(Ok(Trimmed::Whole), |source| trim(source, track, &entries))?;
+    let track = match &trimmed {
+        Trimmed::Whole => track,
+        Trimmed::Part(shorter) => track.of_bytes(shorter),
+        Trimmed::Nothing => {
+            tracks.has_lost_hidden = true;
+            return Ok(None);
+        }
+    };
+    tracks.has_video |= !is_sound;
+    samples::of_tables(needed(track, &[b"mdia", b"minf", b"stbl"])?, &entries, runs)?;
+    tracks.entries.insert(number_after_times(needed(track, &[b"tkhd"])?)?, entries);
     part(track, b"trak", &descriptions).map(Some)
 }
 
@@ -98,7 +142,7 @@ fn track(track: Input, tracks: &mut Tracks, runs: &mut Vec<Run>) -> Result<Optio
 fn part(parent: Input, parent_id: &[u8; 4], descriptions: &[u8]) -> Result<Vec<u8>> {
     rebuilt(parent, |id, body| {
         Ok(Some(match (parent_id, id) {
-            (b"trak", b"mdia" | b"edts" | b"tapt")
+            (b"trak", b"mdia" | b"edts" | b"tapt" | b"tref")
             | (b"mdia", b"minf")
             | (b"minf", b"stbl" | b"dinf") => part(body, id, descriptions)?,
             // It has the orientation.
@@ -112,15 +156,13 @@ fn part(parent: Input, parent_id: &[u8; 4], descriptions: &[u8]) -> Result<Vec<u
             (b"stbl", _) => return if_listed(SAMPLE_TABLES, id, body),
             (b"minf", _) => return if_listed(b"vmhd smhd", id, body),
             (b"edts", _) => return if_listed(b"elst", id, body),
+            // Whose transparency this is.
+            (b"tref", _) => return if_listed(b"auxl prem", id, body),
             (b"tapt", _) => return if_listed(b"clef prof enof", id, body),
             _ => return Ok(None),
-        }))
+        })
+        .filter(|new| id != b"tref" || !new.is_empty()))
     })
-}
-
-/// A header has its version, and then when it was made and changed.
-fn times_end(mut header: Input) -> Result<u64> {
-    Ok(if header.be(1)? == 1 { 20 } else { 12 })
 }
 
 fn without_times(header: Input) -> Result<Vec<u8>> {

@@ -5,7 +5,7 @@ use crate::{
     clean::{
         Refusal::{Damaged, Layout, Unlisted},
         Result,
-        frames::Coding,
+        frames::{Coding, blank_version},
         profile,
     },
     formats::mp4::is_among,
@@ -19,9 +19,9 @@ const PLAIN_SOUND: &[u8] = b"Opus ac-3 ec-3 ac-4 alac apac samr sawb \
     lpcm ipcm fpcm sowt twos raw  in24 in32 fl32 fl64 ulaw alaw";
 /// The boxes that set up a decoder, or say how to show its pictures.
 const VIDEO_SETTINGS: &[u8] =
-    b"avcC av1C vpcC lhvC dvcC dvvC dvwC pasp clap fiel gama clli mdcv amve st3d vexu hfov ccst";
+    b"avcC av1C vpcC lhvC dvcC dvvC dvwC pasp clap fiel gama clli mdcv amve st3d vexu hfov ccst auxi";
 const SOUND_SETTINGS: &[u8] =
-    b"esds dOps dac3 dec3 dac4 alac dapa chan chnl pcmC srat frma enda mp4a \0\0\0\0";
+    b"dOps dac3 dec3 dac4 alac dapa chan chnl pcmC srat frma enda mp4a \0\0\0\0";
 /// The fields that all video has, and the places of its maker's and its encoder's names in them.
 const VIDEO_FIELDS_BYTES: u64 = 78;
 const MAKER: std::ops::Range<usize> = 12..16;
@@ -132,6 +132,12 @@ fn sound(Boxed { id, mut body }: Boxed, is_quicktime_style: bool) -> Result<(Ent
 fn sound_setting(id: &[u8; 4], body: Input) -> Result<Option<Vec<u8>>> {
     match id {
         b"damr" => without_maker(body.up_to(9)).map(Some),
+        // An unusual layout of channels has a comment, in which ffmpeg names itself.
+        b"esds" => {
+            let mut new = body.copied()?;
+            blank_version(&mut new, b"Lavc");
+            Ok(Some(new))
+        }
         _ => if_listed(SOUND_SETTINGS, id, body),
     }
 }

@@ -7,7 +7,10 @@ use crate::{
         Result,
         frames::Coding,
     },
-    formats::mp4::is_among,
+    formats::mp4::{
+        is_among,
+        timeline::{HAS_DURATION, fragment_sample, optional},
+    },
     input::Input,
 };
 
@@ -18,18 +21,35 @@ const RUNS_MAX: usize = 8 << 20;
 /// The flags of a fragment's header and of its runs, for the fields that they have.
 const HAS_BASE: u64 = 0x1;
 const HAS_ENTRY: u64 = 0x2;
-const HAS_DURATION: u64 = 0x8;
 const HAS_SIZE: u64 = 0x10;
 const STARTS_AT_FRAGMENT: u64 = 0x2_0000;
 const HAS_OFFSET: u64 = 0x1;
 const HAS_FIRST_FLAGS: u64 = 0x4;
-const EACH_HAS_DURATION: u64 = 0x100;
-const EACH_HAS_SIZE: u64 = 0x200;
-const EACH_HAS_FLAGS: u64 = 0x400;
-const EACH_HAS_DELAY: u64 = 0x800;
+
+/// Samples of one size that follow each other in one chunk.
+pub struct Group {
+    pub chunk: u64,
+    /// The number of their description.
+    pub entry: u64,
+    pub start: u64,
+    pub count: u64,
+    pub sample_bytes: u64,
+}
 
 /// Adds the runs that the tables of an `stbl` box give.
 pub fn of_tables(tables: Input, entries: &[Entry], runs: &mut Vec<Run>) -> Result {
+    each_group(tables, entries, |mut group| {
+        let coding = entry(entries, group.entry)?.coding;
+        add(&mut group.start, group.count * group.sample_bytes, coding, runs)
+    })
+}
+
+/// Goes through the samples that the tables of an `stbl` box give, in their order.
+pub fn each_group(
+    tables: Input,
+    entries: &[Entry],
+    mut visit: impl FnMut(Group) -> Result,
+) -> Result {
     let (mut offsets, offset_width) = match child(tables, b"co64")? {
         Some(wide) => (wide.after(4)?, 8),
         None => (needed(tables, &[b"stco"])?.after(4)?, 4),
@@ -45,28 +65,37 @@ pub fn of_tables(tables: Input, entries: &[Entry], runs: &mut Vec<Run>) -> Resul
     for chunk in 1..=offsets.be(4)? {
         while !rows.is_empty() && rows.clone().be(4)? <= chunk {
             let mut fields = rows.split(12)?.after(4)?;
-            row = Some((fields.be(4)?, entry(entries, fields.be(4)?)?));
+            row = Some((fields.be(4)?, fields.be(4)?));
         }
-        let (count, entry) = row.ok_or(Damaged)?;
+        let (count, number) = row.ok_or(Damaged)?;
+        let entry = entry(entries, number)?;
         let count = count.min(samples_left);
         samples_left -= count;
         let mut at = offsets.be(offset_width)?;
+        let mut take = |count: u64, sample_bytes: u64| {
+            let start = at;
+            at = count
+                .checked_mul(sample_bytes)
+                .and_then(|it| it.checked_add(start))
+                .ok_or(Damaged)?;
+            visit(Group { chunk, entry: number, start, count, sample_bytes })
+        };
         if entry.coding == Coding::Plain && same_size != 0 {
             let size = if same_size == 1 { entry.tick_bytes.ok_or(Layout)? } else { same_size };
-            add(&mut at, count * size, entry.coding, runs)?;
+            take(count, size)?;
             continue;
         }
         for _ in 0..count {
             // Reading no bytes still counts as work, which bounds a table that claims billions.
             let size = same_size + sizes.be(if same_size == 0 { 4 } else { 0 })?;
-            add(&mut at, size, entry.coding, runs)?;
+            take(1, size)?;
         }
     }
     if samples_left == 0 { Ok(()) } else { Err(Damaged) }
 }
 
 /// Entries are numbered from 1.
-fn entry(entries: &[Entry], number: u64) -> Result<Entry> {
+pub fn entry(entries: &[Entry], number: u64) -> Result<Entry> {
     entries.get((number as usize).wrapping_sub(1)).copied().ok_or(Damaged)
 }
 
@@ -127,11 +156,8 @@ pub fn fragment(old: Input, start: u64, tracks: &Tracks, runs: &mut Vec<Run>) ->
             }
             optional(&mut table, flags & HAS_FIRST_FLAGS, 4)?;
             for _ in 0..count {
-                optional(&mut table, flags & EACH_HAS_DURATION, 4)?;
-                let size = optional(&mut table, flags & EACH_HAS_SIZE, 4)?.unwrap_or(usual);
-                optional(&mut table, flags & EACH_HAS_FLAGS, 4)?;
-                optional(&mut table, flags & EACH_HAS_DELAY, 4)?;
-                add(&mut at, size, coding, runs)?;
+                let [_, size, ..] = fragment_sample(&mut table, flags)?;
+                add(&mut at, size.unwrap_or(usual), coding, runs)?;
             }
         }
         previous_end = Some(at);
@@ -141,10 +167,4 @@ pub fn fragment(old: Input, start: u64, tracks: &Tracks, runs: &mut Vec<Run>) ->
         });
         new.map(Some)
     })
-}
-
-/// A field that is there only if its `flag` is set. It counts as work either way.
-fn optional(fields: &mut Input, flag: u64, width: usize) -> Result<Option<u64>> {
-    let value = fields.be(if flag == 0 { 0 } else { width })?;
-    Ok((flag != 0).then_some(value))
 }

@@ -1,8 +1,10 @@
 //! MP4, QuickTime, M4A, HEIC and AVIF, which are all trees of named boxes.
 
+pub mod hidden;
 pub mod items;
 mod playing_time;
 mod tags;
+pub mod timeline;
 
 use crate::{
     Reason::{Damaged, DataTrack, TooDeep},
@@ -66,6 +68,7 @@ pub fn is_cut_short(rest: Input) -> bool {
 /// Checks the boxes at the front of `input`, and consumes them.
 pub fn movie(input: &mut Input, scan: &mut Scan) -> Result {
     let file = *input;
+    let mut hidden = hidden::Search::default();
     while let Some((id, body)) = next_top_box(input) {
         if &id == b"moov"
             && let Ok(Some(seconds)) = playing_time::of_video(body)
@@ -73,7 +76,9 @@ pub fn movie(input: &mut Input, scan: &mut Scan) -> Result {
             scan.video_rate((file.len() as f64 / seconds) as u64);
         }
         scan.part("", |scan| visit(&id, body, Place { file, parent: *b"file", depth: 0 }, scan));
+        scan.part("", |scan| hidden.take(&id, body, scan));
     }
+    hidden.finish(scan);
     Ok(())
 }
 
@@ -130,6 +135,16 @@ pub fn needed<'a>(parent: Input<'a>, path: &[&[u8; 4]]) -> Result<Input<'a>> {
 /// What a track holds, such as `vide` or `soun`.
 pub fn handler_of(track: Input) -> Result<[u8; 4]> {
     needed(track, &[b"mdia", b"hdlr"])?.after(8)?.array()
+}
+
+/// A header has its version, and then when it was made and changed.
+pub fn times_end(mut header: Input) -> Result<u64> {
+    Ok(if header.be(1)? == 1 { 20 } else { 12 })
+}
+
+/// In `tkhd` that is the track's number. In `mvhd` and `mdhd` it is the ticks of a second.
+pub fn number_after_times(header: Input) -> Result<u64> {
+    header.after(times_end(header)?)?.be(4)
 }
 
 /// Where a box is.

@@ -49,7 +49,7 @@ const NO_TERMINAL: &str = "publishing cannot be undone, and there is no terminal
 pub struct Args {
     #[command(flatten)]
     home: HomeArg,
-    /// Publish without the summary and the question. Covered text and positions are still warned of
+    /// Publish without the summary and the question. Covered text, hidden footage and positions are still warned of
     #[arg(long, short)]
     yes: bool,
     // Off, since a server could link what such tokens pay for. It saves the wait for a missing
