@@ -8,12 +8,13 @@ import zipfile
 from . import folders
 from .browser import Tab, query, wait_for
 from .desk import BROWSERS, MEGABYTE, NEWEST, Suite
-from .stories import PASSPHRASE, Feed, opener
+from .stories import PASSPHRASE, Feed, await_seen, opener
 from .visitor import (
     Visitor,
     answer_if_asked,
     at_site,
     is_in_profile,
+    linked,
     open_held,
     with_factory,
 )
@@ -177,7 +178,7 @@ def kept_follows_come_back_with_what_is_new_since(desk: Visitor) -> None:
     feed.post("Seen before", "One.")
     other.post("From another tab", "Two.")
     feed.follow()
-    tab.shows(opener("Seen before"))
+    await_seen(desk, "Seen before")
     keep(tab)
     with second_tab(desk) as second:
         unlock(second)
@@ -252,6 +253,23 @@ def a_copied_link_is_a_web_address_that_a_chat_may_encode(desk: Visitor) -> None
     desk.await_all_parts()
 
 
+@at_site
+def the_address_keeps_a_key_only_while_that_is_open(desk: Visitor) -> None:
+    """B5043."""
+    tab, first = desk.tab, linked(desk, "first.txt", b"one")
+    second = desk.publish(desk.write("second.txt", b"two"))
+    for is_replaced in (False, True):
+        tab.value(f"location.hash = {first!r}")
+        tab.shows("#item-name", "first.txt")
+        assert tab.value("location.hash") == first
+        if is_replaced:
+            desk.look_up(second)
+            tab.shows("#item-name", "second.txt")
+            tab.until("!location.hash")
+        tab.click("#close")
+        tab.until("!history.state?.depth && !location.hash")
+
+
 SUITES = [
     Suite(
         "desk",
@@ -275,6 +293,7 @@ SUITES = [
         [
             kept_follows_come_back_with_what_is_new_since,
             a_copied_link_is_a_web_address_that_a_chat_may_encode,
+            the_address_keeps_a_key_only_while_that_is_open,
         ],
         starts_fast=True,
         is_at_site=True,

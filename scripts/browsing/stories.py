@@ -80,6 +80,14 @@ def await_titles(desk: Desk, *titles: str) -> None:
     wait_for(lambda: desk.tab.texts("#timeline .title") == list(titles), str(titles))
 
 
+def await_seen(desk: Desk, *titles: str) -> None:
+    """Brings each title onto the screen, until the client has been told so."""
+    for title in titles:
+        desk.tab.shows(opener(title))
+        desk.tab.value(f"{query(opener(title))}.scrollIntoView({{block: 'center'}})")
+        desk.tab.shows(f"{opener(title)}[data-seen]")
+
+
 def is_in_view(desk: Desk, selector: str) -> bool:
     top = desk.tab.value(f"{query(selector)}.getBoundingClientRect().top")
     return bool(0 <= top < desk.tab.value("innerHeight") - 40)
@@ -391,6 +399,7 @@ def a_story_that_was_never_on_the_screen_is_new_after_a_restart(desk: Desk) -> N
     feed.follow()
     keep(desk, megabytes=2)
     await_titles(desk, "Seen")
+    await_seen(desk, "Seen")
     tab.click("#publish-tab")
     feed.post("Unseen", "more text")
     wait_for(lambda: desk.call("stories")["matches"] == 2, "the story")
@@ -401,6 +410,7 @@ def a_story_that_was_never_on_the_screen_is_new_after_a_restart(desk: Desk) -> N
         tab.press(Keys.ENTER)
         await_titles(desk, "Unseen", "Seen")
         assert tab.texts("#timeline .is-new .title") == ["Unseen"][:count]
+        await_seen(desk, "Unseen")
     tab.click("#feeds .new button")
     tab.shows("#timeline-status", "cannot be looked for")
 

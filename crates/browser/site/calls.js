@@ -11,7 +11,7 @@ const STREAMS_MAX = 8;
 export function serve(page, wasm, way) {
   /** How to cancel each call that the client is working on. */
   const running = new Map();
-  const keeper = new Keeper(wasm.keptPartBytes());
+  const keeper = new Keeper(wasm.keptPartBytes(), wasm.mergeSnapshots);
   const saves = new SaveList(page, wasm.keptPartBytes(), keeper, () => reader);
   /** The files that a player is reading, by number. */
   const streams = new Map();

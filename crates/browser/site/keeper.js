@@ -14,6 +14,7 @@ import { Gone, Vault } from "./vault.js";
  * The running client, as src/page.rs has it.
  * @typedef {{follows(): string, snapshot(): Bytes, restore(snapshot: Bytes, follows: string): void, sealedName(name: string): string}} Reader
  */
+/** @typedef {(own: Bytes, stored: Bytes, follows: string) => Bytes} MergeSnapshots As src/page.rs has it. */
 /**
  * One tab's hold on a kept save. `release` leaves it for another tab, and `remove` deletes it.
  * @typedef {{save: KeptSave, parts: KeptParts, release: () => void, remove: () => Promise<void>}} Kept
@@ -38,9 +39,11 @@ export class Keeper {
   #saved = { follows: [], snapshot: new Uint8Array() };
   #saving = Promise.resolve();
   #partBytes;
+  #mergeSnapshots;
 
-  /** @param {number} partBytes */
-  constructor(partBytes) {
+  /** @param {number} partBytes @param {MergeSnapshots} mergeSnapshots */
+  constructor(partBytes, mergeSnapshots) {
+    this.#mergeSnapshots = mergeSnapshots;
     this.#partBytes = partBytes;
     setInterval(() => this.saveFollows(), SAVE_MS);
   }
@@ -110,7 +113,7 @@ export class Keeper {
     }));
   }
 
-  /** Only what this tab has changed, since another may have followed or unfollowed a feed. */
+  /** Only what this tab has changed, since another may have followed or unfollowed a feed, or shown its stories. */
   async #storeChanges() {
     if (!this.#vault || !this.#reader) return;
     const old = this.#saved;
@@ -119,7 +122,10 @@ export class Keeper {
     if (snapshot.length === old.snapshot.length && snapshot.every((byte, at) => byte === old.snapshot[at])) return;
     const added = follows.filter((it) => !old.follows.includes(it));
     const isDropped = (/** @type {string} */ it) => old.follows.includes(it) && !follows.includes(it);
-    await this.#vault.update((stored) => ({ snapshot, follows: [...new Set([...stored.follows, ...added])].filter((it) => !isDropped(it)) }));
+    await this.#vault.update((stored) => {
+      const all = [...new Set([...stored.follows, ...added])].filter((it) => !isDropped(it));
+      return { follows: all, snapshot: this.#mergeSnapshots(snapshot, stored.snapshot, all.join("\n")) };
+    });
     this.#saved = { follows, snapshot };
   }
 

@@ -104,6 +104,23 @@ pub fn kept_part_bytes() -> f64 {
     shelf_reading::KEPT_PART_BYTES as f64
 }
 
+/// A tab's snapshot, with what other tabs have stored of its feeds and of `follows`.
+#[wasm_bindgen(js_name = mergeSnapshots)]
+pub fn merge_snapshots(own: &[u8], stored: &[u8], follows: &str) -> Vec<u8> {
+    let mut snapshot = snapshot_in(own);
+    snapshot.merge(snapshot_in(stored), &addresses(follows));
+    wire::encode(&snapshot)
+}
+
+/// Follows must not be lost with a snapshot that this version cannot read.
+fn snapshot_in(bytes: &[u8]) -> feeds::Snapshot {
+    wire::decode(bytes).unwrap_or_default()
+}
+
+fn addresses(text: &str) -> Vec<Address> {
+    Address::find_all(text).flatten().collect()
+}
+
 /// The bridges' lines in a message, without its other words.
 #[wasm_bindgen(js_name = bridgeLines)]
 pub fn bridge_lines(text: &str) -> Result<Vec<String>, Failure> {
@@ -138,7 +155,7 @@ impl Reader {
         let (client, obstacles) = (running.client.clone(), running.obstacles.clone());
         let feeds = Feeds::start(&client, feeds::Settings::for_lane(lane));
         feeds.set_memory_bytes(STORY_BYTES_MAX);
-        feeds.follow_all(&Vec::from_iter(Address::find_all(&follows).flatten()))?;
+        feeds.follow_all(&addresses(&follows))?;
         let settled_at = Arc::new(OnceLock::new());
         let (watched, settled) = (client.clone(), settled_at.clone());
         let _settling = client.carrier().host().spawn_owned(Pool::Work, async move {
@@ -169,10 +186,8 @@ impl Reader {
     /// Adds `follows`, with what `snapshot` knows of them. Another tab may have changed one and not
     /// the other, and then `follows` counts.
     pub fn restore(&self, snapshot: &[u8], follows: &str) -> Result<(), JsError> {
-        let addresses = |text: &str| Vec::from_iter(Address::find_all(text).flatten());
         let wanted = addresses(&(self.follows() + follows));
-        // Follows must not be lost with a snapshot that this version cannot read.
-        let mut snapshot: feeds::Snapshot = wire::decode(snapshot).unwrap_or_default();
+        let mut snapshot = snapshot_in(snapshot);
         addresses(follows).into_iter().for_each(|address| snapshot.follow(address, None));
         self.feeds.restore(snapshot, Default::default())?;
         for address in addresses(&self.follows()).iter().filter(|it| !wanted.contains(it)) {

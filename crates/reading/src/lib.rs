@@ -107,6 +107,7 @@ impl Room {
             "pdf-texts" => self.run(body, pdf::texts),
             "hold" => self.run(body, holding::hold),
             "stories" => self.run(body, stories::list),
+            "stories-seen" => self.run(body, stories::mark_seen),
             "item-stories" => self.run(body, stories::of_item),
             "mark-read" => self.run(body, stories::mark_read),
             "follow" => self.run(body, stories::follow),

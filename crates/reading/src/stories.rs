@@ -1,6 +1,9 @@
 //! The reading room: followed feeds and their stories. Names and titles are hostile text.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use data_encoding::HEXLOWER;
 use serde::Deserialize;
@@ -31,8 +34,8 @@ pub struct Filter {
     only_new: bool,
     /// How often the reader has asked for older stories.
     more: usize,
-    /// Whether the timeline is on the screen.
-    in_view: bool,
+    /// For marking stories as read: the ids of the corrections that have been on the screen.
+    seen_corrections: BTreeSet<String>,
 }
 
 #[derive(Deserialize)]
@@ -42,6 +45,8 @@ pub struct OfItem {
     /// Only opening marks a story as read. A correction that comes later may never be seen.
     #[serde(default)]
     is_opening: bool,
+    /// The id of the entry that the reader chose, unless the key came another way.
+    story: Option<String>,
 }
 
 /// The feeds, and the newest stories that pass the filter.
@@ -52,8 +57,6 @@ pub async fn list(room: Arc<Room>, filter: Filter) -> Answer {
         let rows = timeline::rows(&stories);
         let matches = filter.apply(&rows, &room.read);
         let count = filter.more.saturating_add(1).saturating_mul(ROWS_PER_PAGE);
-        let seen = matches.iter().take(count).filter(|_| filter.in_view);
-        room.owner.feeds().mark_listed(seen.flat_map(|row| row.versions()).map(Story::id));
         let shown = matches.iter().take(count).map(|row| view(row, &room));
         json!({
             "feeds": feed_views(&room, &rows), "matches": matches.len(),
@@ -63,14 +66,33 @@ pub async fn list(room: Arc<Room>, filter: Filter) -> Answer {
     Ok(host.blocking(list).await)
 }
 
+/// Notes the stories whose titles have been on the screen, so that they are not new after a restart.
+pub async fn mark_seen(room: Arc<Room>, ids: BTreeSet<String>) -> Answer<()> {
+    let host = room.host().clone();
+    let mark = move || {
+        let stories = room.owner.feeds().stories();
+        let rows = timeline::rows(&stories);
+        // An id ends in its title, which spares the hashes of most rows.
+        let may_be_seen = |row: &&Row| ids.iter().any(|id| id.ends_with(&row.story.title));
+        let seen = rows.iter().filter(may_be_seen).filter(|row| ids.contains(&id(row.story)));
+        room.owner.feeds().mark_listed(seen.flat_map(Row::versions).map(Story::id));
+    };
+    host.blocking(mark).await;
+    Ok(())
+}
+
 /// Marks the new stories that pass the filter as read. They are not new after a restart either.
+/// A correction is spared until it has been on the screen, since its title may be a retraction.
 pub async fn mark_read(room: Arc<Room>, filter: Filter) -> Answer<()> {
     let host = room.host().clone();
     let mark = move || {
         let stories = room.owner.feeds().stories();
         let rows = timeline::rows(&stories);
         // Those that were opened are among them, or the disk would show which they are (R21).
-        let rows = Filter { only_new: false, ..filter }.apply(&rows, &room.read);
+        let filter = Filter { only_new: false, ..filter };
+        let mut rows = filter.apply(&rows, &room.read);
+        let is_seen = |story| filter.seen_corrections.contains(&id(story));
+        rows.retain(|row| row.story.replaces.is_none() || is_seen(row.story));
         rows.iter().filter(|row| row.story.is_new).for_each(|row| room.read.add(row.story));
         room.owner.feeds().mark_listed(rows.iter().flat_map(|row| row.versions()).map(Story::id));
     };
@@ -78,14 +100,18 @@ pub async fn mark_read(room: Arc<Room>, filter: Filter) -> Answer<()> {
     Ok(())
 }
 
-/// The stories that list an open item's key.
+/// The stories that list an open item's key. The one that the reader chose comes first.
 pub async fn of_item(room: Arc<Room>, asked: OfItem) -> Answer {
     let (item, host) = (room.shelf.find(&asked.item)?, room.host().clone());
     let find = move || {
         let stories = room.owner.feeds().stories();
+        let is_chosen = |story: &Story| asked.story.as_ref().is_none_or(|it| *it == id(story));
+        let mut rows = timeline::rows(&stories);
+        rows.retain(|row| row.versions().any(|it| it.keys.contains(&item.key)));
+        rows.sort_by_cached_key(|row| !row.versions().any(is_chosen));
         let describe = |row: Row| {
             let story = row.versions().find(|it| it.keys.contains(&item.key))?;
-            if asked.is_opening {
+            if asked.is_opening && is_chosen(story) {
                 room.read.add(story);
             }
             let is_current = story.place == row.story.place;
@@ -95,7 +121,7 @@ pub async fn of_item(room: Arc<Room>, asked: OfItem) -> Answer {
             view["ready"] = json!(row.versions().any(|it| it.ready && it.key == item.key));
             Some(view)
         };
-        timeline::rows(&stories).into_iter().filter_map(describe).take(ENTRIES_SHOWN).collect()
+        rows.into_iter().filter_map(describe).take(ENTRIES_SHOWN).collect()
     };
     Ok(host.blocking(find).await)
 }
@@ -172,15 +198,13 @@ fn view(Row { story, earlier, correction, .. }: &Row, room: &Room) -> Value {
     let (file, read) = (file_digest(story), &room.read);
     let version = |other: &Story| {
         json!({
-            "number": other.number, "title": printable(&other.title), "keys": keys(other),
+            "id": id(other), "number": other.number, "title": printable(&other.title), "keys": keys(other),
             "isSameFile": file_digest(other) == file,
         })
     };
-    let (fingerprint, file) = (story.address.fingerprint(), HEXLOWER.encode(&file));
     json!({
-        // A forked feed has two stories under one number.
-        "id": format!("{fingerprint} {} {file} {}", story.label(), story.title),
-        "feed": printable(&story.feed), "fingerprint": fingerprint, "keys": keys(story),
+        "id": id(story), "keys": keys(story),
+        "feed": printable(&story.feed), "fingerprint": story.address.fingerprint(),
         "number": story.number, "title": printable(&story.title), "size": story.size,
         "edition": story.edition, "replaces": story.replaces,
         "ready": story.ready, "kept": room.owner.is_kept(story), "arrived": story.arrived,
@@ -189,6 +213,12 @@ fn view(Row { story, earlier, correction, .. }: &Row, room: &Room) -> Value {
         "disowned": story.disowned, "forked": story.forked, "correction": correction.map(version),
         "earlier": earlier.iter().copied().take(ENTRIES_SHOWN).map(version).collect::<Vec<_>>(),
     })
+}
+
+/// What the page calls an entry. A forked feed has two under one number.
+fn id(story: &Story) -> String {
+    let file = HEXLOWER.encode(&file_digest(story));
+    format!("{} {} {file} {}", story.address.fingerprint(), story.label(), story.title)
 }
 
 /// The copy to try first leads.

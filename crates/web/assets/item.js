@@ -35,18 +35,18 @@ const inItem = (work) => attempt("item-error", work);
 
 /**
  * Fetches the head of `key`'s publication, and shows it at the end of the element `into`.
- * `onClose` runs when the user closes it. `copies` are the keys of a story's copies.
+ * `onClose` runs when the user closes it. `story` is the id of the entry that was chosen, and `copies` are its keys.
  * With `keepsLast`, what is open stays until the head has come.
  */
-export async function openItem(key, { into, signal, onClose, copies = [], keepsLast = false }) {
+export async function openItem(key, { into, signal, onClose, story, copies = [], keepsLast = false }) {
   if (!keepsLast) closeItem();
   // The latest choice wins, whichever tab it was made in.
   signal = AbortSignal.any([nextOpening(), signal].filter(Boolean));
   const found = await call("open", { key }, { signal });
-  const stories = await call("item-stories", { item: found.item, isOpening: true }, { signal });
+  const stories = await call("item-stories", { item: found.item, story, isOpening: true }, { signal });
   const savedShare = await call("saved-share", { item: found.item }, { signal });
   closeItem();
-  showItem({ ...found, savedShare, key, into, onClose, copies, stories, changes: state.feeds.changes });
+  showItem({ ...found, savedShare, key, into, onClose, story, copies, stories, feeds: null });
   if (found.linked === null) return;
   announce(t("looking-for-the-linked-file"));
   reach(found.linked);
@@ -111,10 +111,10 @@ const ACTIONS = {
 };
 
 /** Opens another publication in the place of this one. */
-function replaceItem(key, copies, { into, onClose } = item) {
+function replaceItem(key, { story, copies }, { into, onClose } = item) {
   const errorId = into.querySelector(".error").id;
   announce(t("looking"));
-  return attempt(errorId, () => openItem(key, { into, onClose, copies }));
+  return attempt(errorId, () => openItem(key, { into, onClose, story, copies }));
 }
 
 /** For a client that has started anew. Closes what is open, if anything, and gives a way to open it again. */
@@ -122,16 +122,17 @@ export function takeItem() {
   const open = item;
   left = null;
   hideItem();
-  return open && (() => replaceItem(open.key, open.copies, open));
+  return open && (() => replaceItem(open.key, open, open));
 }
 
-const showPosts = onChange((stories) => {
+const showPosts = onChange(([stories, isLocked]) => {
   const post = (story) => [
     make("p", {}, t("posted-by", { feed: make("strong", {}, foreign(story.feed)), fingerprint: fingerprint(story.fingerprint), number: story.number, date: moment(story.edition), title: foreign(story.title) })),
-    ...cautions(story, ({ keys }) => replaceItem(keys[0], keys)),
+    ...cautions(story, ({ id, keys }) => replaceItem(keys[0], { story: id, copies: keys })),
   ];
-  const nobody = make("p", { className: "quiet" }, t("no-feed-that-you-follow"));
-  byId("item-posts").replaceChildren(...(stories.length > 0 ? stories.flatMap(post) : [nobody]));
+  const nobody = stories.length === 0 && make("p", { className: "quiet" }, t("no-feed-that-you-follow"));
+  const note = isLocked ? make("p", { className: "caution" }, t("cannot-tell-while-locked")) : nobody;
+  byId("item-posts").replaceChildren(...[...stories.flatMap(post), note].filter(Boolean));
 });
 
 function showWait() {
@@ -164,14 +165,16 @@ function showStories(stories) {
   item.isReady = stories.some(({ ready }) => ready);
   item.storyShare = Math.max(0, ...stories.map(({ arrived }) => Math.min(1, arrived / item.size || 0)));
   showWait();
-  showPosts(stories);
+  showPosts([stories, state.feeds.kept === "locked"]);
 }
 
 /** A correction can come while the story is open. */
-async function updateStories({ changes }) {
-  if (!item || item.changes === changes) return;
-  const asked = Object.assign(item, { changes });
-  const stories = await call("item-stories", { item: item.item }).catch(() => null);
+async function updateStories(feeds) {
+  if (!item || item.feeds === JSON.stringify(feeds)) return;
+  const asked = Object.assign(item, { feeds: JSON.stringify(feeds) });
+  const stories = await call("item-stories", { item: item.item, story: item.story }).catch(() => null);
+  // The next state tries again.
+  if (!stories) asked.feeds = null;
   if (stories && item === asked) showStories(stories);
 }
 
@@ -222,7 +225,7 @@ onState(({ saveFolder, feeds, transfers }) => {
   updateStories(feeds);
   updateSavedShare(transfers);
 });
-byId("other-copy").onclick = () => replaceItem(item.copies[(item.copies.indexOf(item.key) + 1) % item.copies.length], item.copies);
+byId("other-copy").onclick = () => replaceItem(item.copies[(item.copies.indexOf(item.key) + 1) % item.copies.length], item);
 byId("save").onclick = () => inItem(() => save(item));
 byId("download").onclick = (event) => {
   event.preventDefault();

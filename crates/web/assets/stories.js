@@ -7,6 +7,7 @@ import { arrowKeys } from "./input.js";
 import { joined, t } from "./language.js";
 import { offerCopy } from "./links.js";
 import { ask } from "./question.js";
+import { hasBeenSeen, noteTitlesOnScreen } from "./seen.js";
 import { onState, state } from "./state.js";
 import { cancelOpening, storyRow } from "./story-row.js";
 import { attempt, byId, fill, foreign, keyedRows, latest, make, onChange, relabel, setText } from "./view.js";
@@ -28,6 +29,8 @@ let chosen = ALL;
 /** How often the reader has asked for older stories. */
 let more = 0;
 let feeds = [];
+/** The ids of the corrections in the list. */
+let corrections = [];
 let isLoading = false;
 
 const inTab = (work) => () => attempt("stories-error", work);
@@ -38,8 +41,7 @@ async function load() {
   const signal = nextLoad();
   isLoading = true;
   try {
-    const inView = !document.hidden && !byId("stories").hidden;
-    show(await call("stories", { ...filter(), inView }, { signal }));
+    show(await call("stories", filter(), { signal }));
   } finally {
     if (!signal.aborted) isLoading = false;
   }
@@ -59,6 +61,7 @@ function choose(id) {
 
 function show({ feeds: followed, stories, matches }) {
   feeds = followed;
+  corrections = stories.filter(({ replaces }) => replaces).map(({ id }) => id);
   const feed = chosenFeed();
   if (!feed && chosen !== ALL && chosen !== NEW) return choose(ALL);
   offerFollowing(feeds.length === 0 && state.feeds.kept !== "locked");
@@ -72,6 +75,7 @@ function show({ feeds: followed, stories, matches }) {
   byId("older").hidden = stories.length === matches;
   setText(byId("older"), t("older-stories", { count: matches - stories.length }));
   setText(byId("timeline-status"), statusOf(matches));
+  noteTitlesOnScreen();
 }
 
 const showTabCount = onChange((count) => showCount(byId("new-count"), count));
@@ -115,9 +119,11 @@ async function unfollow() {
 }
 
 async function markRead() {
-  await call("mark-read", filter());
+  await call("mark-read", { ...filter(), seenCorrections: corrections.filter(hasBeenSeen) });
   byId("timeline-title").focus();
   await load();
+  // Corrections that were never on the screen are left, and must now come onto it.
+  if (!byId("mark-read").hidden) choose(NEW);
 }
 
 async function showOlder() {
@@ -139,7 +145,7 @@ new MutationObserver(() => {
   reload();
 }).observe(byId("item"), { attributeFilter: ["hidden"] });
 
-// Stories that were never on the screen are still new after a restart.
+// Another tab may have opened a story meanwhile.
 document.addEventListener("visibilitychange", reload);
 new MutationObserver(reload).observe(byId("stories"), { attributeFilter: ["hidden"] });
 

@@ -6,6 +6,7 @@ import { age, bytes, moment, percent } from "./format.js";
 import { openItem } from "./item.js";
 import { explain, t } from "./language.js";
 import { assign } from "./phrases.js";
+import { watchTitle } from "./seen.js";
 import { state } from "./state.js";
 import { cautions, fingerprint } from "./story.js";
 import { button, byId, fill, foreign, latest, make, onChange, setText } from "./view.js";
@@ -14,7 +15,7 @@ import { button, byId, fill, foreign, latest, make, onChange, setText } from "./
 export const cancelOpening = latest();
 
 /** `onClose` runs when the reader is back in the list. */
-export function storyRow({ title }, onClose) {
+export function storyRow({ id, title }, onClose) {
   let story;
   const opener = make("button", { className: "opener", onclick: () => open(story) }, foreign(title, "title"));
   const [facts, notes] = [make("p", { className: "quiet about" }), make("div")];
@@ -42,13 +43,13 @@ export function storyRow({ title }, onClose) {
     else bar.removeAttribute("value");
   }
 
-  async function open({ keys, ready }) {
+  async function open({ id: chosen, keys, ready }) {
     const signal = cancelOpening();
     signal.onabort = () => showOpening("");
     setText(error, "");
     try {
       if (ready === false && state.staysOffline) throw new Failure("this-story-is-not-kept");
-      await tryCopies(keys, signal, ready);
+      await tryCopies(chosen, keys, signal, ready);
     } catch (failure) {
       if (failure.name !== "AbortError" && !(failure instanceof Locked)) setText(error, explain(failure));
     } finally {
@@ -56,7 +57,7 @@ export function storyRow({ title }, onClose) {
     }
   }
 
-  async function tryCopies(keys, signal, isReady) {
+  async function tryCopies(chosen, keys, signal, isReady) {
     const top = element.getBoundingClientRect().top;
     // The row comes back at the same height, even if new stories have come in above it.
     const comeBack = () => {
@@ -67,7 +68,7 @@ export function storyRow({ title }, onClose) {
     for (const [index, key] of keys.entries()) {
       if (!isReady) showOpening(index > 0 ? t("looking-for-copy-of", { number: index + 1, count: keys.length }) : state.state === "online" ? t("looking-for-it") : t("waiting-for-the-network"));
       try {
-        return await openItem(key, { into: byId("stories"), signal, onClose: comeBack, copies: keys });
+        return await openItem(key, { into: byId("stories"), signal, onClose: comeBack, copies: keys, story: chosen });
       } catch (failure) {
         const isFinal = failure.name === "AbortError" || failure instanceof Locked || state.state !== "online";
         if (isFinal || index + 1 === keys.length) throw failure;
@@ -89,6 +90,7 @@ export function storyRow({ title }, onClose) {
   });
   assign(opener, { ariaLabel: t("open-title", { title }) });
   opener.ariaDescribedByElements = [facts];
+  watchTitle(opener, id);
   return {
     element,
     show(value) {

@@ -14,7 +14,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "article-presses.js" "article-quirks.html" "bridges.js" "http.js" "locked.js" "reader.js"
         "cut-short.js" "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
         "arriving.js" "publish-options.js" "documents.js" "tables.js" "prose.js" "article-imports.js" "folders.css" "places.js" "results.js"
-        "back.js" "feeds.js" "following.js" "stories.css" "story-row.js" "waits.js"
+        "back.js" "seen.js" "feeds.js" "following.js" "stories.css" "story-row.js" "waits.js"
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
         "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "post-form.js" "publish.js"
         "question.js" "state.js" "stop.js" "stories.js" "story.js" "summary.js" "tabs.js"

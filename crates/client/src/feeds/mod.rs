@@ -13,6 +13,7 @@ mod feed;
 mod library;
 mod listening;
 mod lookups;
+mod merging;
 mod old_snapshots;
 mod post;
 mod snapshot;

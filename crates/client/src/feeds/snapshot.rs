@@ -26,7 +26,7 @@ pub const KEPT_PAGE_BYTES: usize = 4096;
 pub const KEPT_PART_BYTES: usize = 4043;
 
 /// An entry was new, and no list had shown it.
-const MISSED: u8 = 1;
+pub(super) const MISSED: u8 = 1;
 /// An entry was known only from a notice that may have left copies out.
 const HEADLINE: u8 = 2;
 

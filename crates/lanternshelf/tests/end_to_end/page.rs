@@ -66,7 +66,7 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     assert!(site.address.starts_with("127.0.0.1:"));
     let ticket = site.token.clone();
     let calls = "state stop find open close files pdf pdf-texts save steer unfinished remove-unfinished \
-        browse save-in review publish qr stories item-stories follow unfollow keep feed \
+        browse save-in review publish qr stories stories-seen item-stories follow unfollow keep feed \
         arrived saved-share mark-read feed-entries front article article-file review-post \
         unfinished-publishing forget-publishing top locate link document search snippet \
         review-paths create-feed post refresh-allowance";

@@ -179,6 +179,49 @@ fn a_story_that_no_list_has_shown_is_new_after_any_number_of_restarts() {
     });
 }
 
+/// B5040. Each of two tabs has a feed that the other lacks, and has shown a story of a shared one.
+#[test]
+fn merged_snapshots_keep_new_whatever_neither_reader_has_seen() {
+    World::run(8, async |world| {
+        let cluster = start(&world, 12);
+        let (shared, apart) = (new_feed(&world, "Lantern"), new_feed(&world, "Torch"));
+        let first = User::reporter(&cluster, Lane::Desk).await;
+        let second = User::reader(&cluster).await;
+        first.follow(&shared);
+        second.follow(&shared);
+        second.follow(&apart);
+        post_sizes(&cluster, &first, &shared, &[100, 100, 100]).await;
+        wait_for("all", 120 * SECOND, || first.ready().len() + second.ready().len() == 6).await;
+        first.feeds.mark_listed([first.feeds.stories()[0].id()]);
+        second.feeds.mark_listed([second.feeds.stories()[2].id()]);
+        // It follows the feed after the posts, so none is new to it, though it has shown none.
+        sleep(600 * SECOND).await;
+        let third = User::reader(&cluster).await;
+        third.follow(&shared);
+        wait_for("the titles", 900 * SECOND, || third.feeds.stories().len() == 3).await;
+        let snapshots = [&first, &second, &third].map(|it| it.feeds.snapshot());
+        post_sizes(&cluster, &first, &apart, &[100]).await;
+
+        for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+            let mut stored = Snapshot::default();
+            for mut own in order.map(|at| snapshots[at].clone()) {
+                own.merge(stored, &[shared.address(), apart.address()]);
+                stored = own;
+            }
+            let reader = User::reader(&cluster).await;
+            reader.feeds.restore(stored, Default::default()).unwrap();
+            wait_for("the other", 900 * SECOND, || reader.feeds.stories().len() == 4).await;
+            let are_new = Vec::from_iter(reader.feeds.stories().iter().map(|it| it.is_new));
+            assert_eq!(are_new, [true, false, true, false], "{order:?}");
+        }
+        let mut alone = snapshots[0].clone();
+        alone.merge(snapshots[2].clone(), &[]);
+        let mut unfollowed = Snapshot::default();
+        unfollowed.merge(alone, &[]);
+        assert!(unfollowed == Snapshot::default(), "a feed that nobody follows is still kept");
+    });
+}
+
 /// Requests that followed each start would show who follows what (R20).
 #[test]
 #[should_panic(expected = "B1244:")]
