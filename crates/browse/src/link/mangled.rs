@@ -8,13 +8,15 @@ use std::collections::BTreeSet;
 use shelf_format::FileKey;
 use zeroize::Zeroizing;
 
-use super::{Link, LinkError, START};
+use super::{Link, LinkError, START, is_gap};
 
 const REDIRECTED_START: &str = "%3fpath%3d";
 /// What a redirect encodes of a path. The percent sign comes last, so that nothing is decoded twice.
 const REDIRECTED: [(&str, &str); 3] = [("%2F", "/"), ("%2f", "/"), ("%25", "%")];
 /// A question mark in an address, in a raw mail, in HTML and in JSON, without the signs.
 const QUESTION_MARKS: [&str; 6] = ["3f", "253f", "63", "x3f", "quest", "u003f"];
+/// Fewer than any key has, and more than a file's name has in a row.
+const KEY_LETTERS_MIN: usize = 100;
 /// Enough of a key's end to find it in a text.
 const ENDING_LETTERS: usize = 8;
 /// How far after a key the remains of its path are looked for.
@@ -28,6 +30,11 @@ pub fn out_of_redirects(text: &str) -> Zeroizing<String> {
         let taken = text.len().saturating_sub(rest.len());
         let Some(at) = at.checked_sub(taken) else { continue };
         let (before, marked) = rest.split_at(at);
+        // A file's name may hold the same signs.
+        let letters = before.chars().rev().filter(|it| !is_gap(*it));
+        if letters.take_while(char::is_ascii_alphanumeric).nth(KEY_LETTERS_MIN).is_none() {
+            continue;
+        }
         let after = marked.split_at(REDIRECTED_START.len()).1;
         let end = after.find(|it: char| it.is_whitespace() || it == '&').unwrap_or(after.len());
         let (path, beyond) = after.split_at(end);
