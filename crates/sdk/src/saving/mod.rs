@@ -8,6 +8,7 @@ mod elsewhere;
 mod error;
 mod file;
 mod names;
+mod naming;
 mod only;
 mod partial;
 mod silence;
@@ -132,7 +133,7 @@ impl Service {
     ) -> Result<Vec<Renamed>, Error> {
         let elsewhere = self.unfinished_elsewhere().await;
         let path = self.partial_path(key, &to)?;
-        let partial = Partial::claim(self.host(), path, to.clone(), elsewhere).await?;
+        let (partial, _wanted) = Partial::claim(self.host(), path, to.clone(), elsewhere).await?;
         let fetch = Fetch { service: self, key, partial: &partial, output: &to.path, progress };
         let fetched = match &to.only {
             Some(only) => fetch.part(Some((only, spelling))).await,

@@ -8,7 +8,7 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -17,7 +17,7 @@ use std::{
 use shelf_net::host::{Host, Pool};
 use shelf_runtime::disk::{self, FolderLock};
 
-use super::{Destination, SaveError, unfinished};
+use super::{Destination, SaveError, naming::Turn, unfinished};
 
 /// A cancelled fetch holds its lock until its last disk job ends.
 const LOCK_TRIES: u32 = 400;
@@ -35,6 +35,12 @@ pub struct Partial {
     /// It is there until the drop.
     folder: Option<FolderLock>,
     host: Host,
+    wanted: Weak<()>,
+}
+
+/// The caller's wish for the output. A disk job outlives a cancelled save, and must not deliver.
+pub struct Wanted {
+    _alive: Arc<()>,
 }
 
 impl Partial {
@@ -45,7 +51,7 @@ impl Partial {
         path: PathBuf,
         to: Destination,
         mut others: Vec<PathBuf>,
-    ) -> Result<Arc<Self>, SaveError> {
+    ) -> Result<(Arc<Self>, Wanted), SaveError> {
         let early = to.clone();
         host.blocking(move || ensure_free(&early.path, early.replace)).await?;
         let folder = wait_for(host, &path, &to.path).await?;
@@ -57,9 +63,12 @@ impl Partial {
             }
             let (resumed, folder) = (!unfinished::is_empty(&path), Some(folder));
             let (written, is_spent) = Default::default();
-            let partial = Self { path, to, resumed, written, is_spent, folder, host: owner };
+            let alive = Arc::new(());
+            let wanted = Arc::downgrade(&alive);
+            let partial =
+                Self { path, to, resumed, written, is_spent, folder, host: owner, wanted };
             ensure_free(&partial.to.path, partial.to.replace)?;
-            Ok(Arc::new(partial))
+            Ok((Arc::new(partial), Wanted { _alive: alive }))
         })
         .await
     }
@@ -105,7 +114,7 @@ impl Partial {
         self.folder().hand_over(name, self.to.umask, self.to.replace.then_some(&self.to.path))
     }
 
-    /// Gives a finished and flushed file or folder its name, durably.
+    /// Gives a finished and flushed file or folder its name, durably, unless the save was cancelled.
     pub fn deliver(&self, name: &Path) -> io::Result<()> {
         let (folder, output) = (self.folder(), &self.to.path);
         let is_file = folder.is_file(name)?;
@@ -113,6 +122,10 @@ impl Partial {
         let is_held_open = !is_file && self.to.umask & OWNER_WRITES != 0;
         if is_held_open {
             folder.hand_over(name, self.to.umask & !OWNER_WRITES, None)?;
+        }
+        let _turn = Turn::at(output);
+        if self.wanted.strong_count() == 0 {
+            return Err(io::ErrorKind::Interrupted.into());
         }
         let replaces = match folder.move_out(name, output) {
             Ok(()) => false,
@@ -189,5 +202,30 @@ fn ensure_free(output: &Path, replace: bool) -> Result<(), SaveError> {
     match output.symlink_metadata() {
         Ok(found) if !(replace && found.is_file()) => Err(SaveError::Exists(output.into())),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_client::Sink;
+    use shelf_runtime::{Machine, Reach};
+
+    use super::{super::FileSink, *};
+
+    #[tokio::test]
+    async fn b5320_a_disk_job_that_outlives_its_save_leaves_the_output_alone() {
+        let host = Machine::on_current_runtime().client_host(Reach::default());
+        for (is_cancelled, expected) in [(true, "old"), (false, "new")] {
+            let folder = tempfile::tempdir().unwrap();
+            let (path, output) = (folder.path().join(".partial"), folder.path().join("report"));
+            fs::write(&output, "old").unwrap();
+            let to = Destination { replace: true, ..Destination::new(&output) };
+            let (partial, wanted) = Partial::claim(&host, path, to, Vec::new()).await.unwrap();
+            let file = FileSink::new(partial, None);
+            file.create(3).and_then(|()| file.write_at(0, b"new")).unwrap();
+            let _wanted = (!is_cancelled).then_some(wanted);
+            assert_eq!(file.deliver(3).is_err(), is_cancelled);
+            assert_eq!(fs::read_to_string(output).unwrap(), expected);
+        }
     }
 }
