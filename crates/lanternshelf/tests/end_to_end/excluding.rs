@@ -250,3 +250,24 @@ fn b2304_a_bare_pattern_lets_files_go_that_hide_nothing() {
     );
     client.run("publish --dry-run leak --exclude *.xml").ok();
 }
+
+#[test]
+fn b5322_a_pattern_may_be_the_path_that_a_shell_completes() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    client.write("docs/leak/names/sources.txt", "Ada");
+    client.write("docs/leak/memo.txt", "text");
+    client.shell("ln -s docs link").ok();
+    for (folder, source, pattern) in [
+        (".", "docs/leak", "docs/leak/names/sources.txt"),
+        (".", "docs/leak", "'docs/*/names/s*'"),
+        (".", "docs/leak", "$PWD/link/leak/names/sources.txt"),
+        ("docs", "leak", "../docs/leak/names/sources.txt"),
+        ("docs/leak/names", "..", "../names/sources.txt"),
+    ] {
+        let publish = format!("cd {folder}; shelf publish --dry-run {source} --exclude {pattern}");
+        let said = client.shell(&publish).ok();
+        assert!(said.contains("sources.txt (excluded)"), "{pattern}: {said}");
+        assert!(!said.contains("memo.txt (excluded)"), "{pattern}: {said}");
+    }
+}

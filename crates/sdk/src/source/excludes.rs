@@ -1,7 +1,8 @@
 //! Patterns for the entries that a publish leaves out.
 
 use std::{
-    path::{MAIN_SEPARATOR, Path},
+    collections::BTreeSet,
+    path::{MAIN_SEPARATOR, Path, PathBuf, is_separator},
     sync::{LazyLock, OnceLock},
 };
 
@@ -12,11 +13,15 @@ use unicode_normalization::UnicodeNormalization;
 use super::SourceError;
 
 /// A pattern may fit an entry's name, its path inside the folder, that path after the folder's own
-/// name, or its whole path. `*` stops at a slash, and `**` does not. `?` and a class fit one letter,
-/// with its accents.
+/// name, its whole path, or any path that leads to it from the current folder. `*` stops at a slash,
+/// and `**` does not. `?` and a class fit one letter, with its accents.
 #[derive(Clone, Default)]
 pub struct Excludes {
     patterns: Vec<String>,
+    /// Before their accents were composed, which a disk may mind.
+    typed: Vec<String>,
+    /// Each start of a pattern that names a folder on the disk, and where that folder really is.
+    starts: OnceLock<Vec<(String, PathBuf)>>,
     globs: RegexSet,
     /// For each pattern, what fits it in some code page. `None` if that is too long to compile.
     loosened: OnceLock<Vec<Option<Regex>>>,
@@ -24,13 +29,18 @@ pub struct Excludes {
 
 impl Excludes {
     pub fn new(patterns: &[String]) -> Result<Self, SourceError> {
-        let plain = |it: &String| it.trim_start_matches("./").trim_end_matches('/').nfc().collect();
-        let (patterns, mut globs) = (Vec::<String>::from_iter(patterns.iter().map(plain)), vec![]);
+        let plain = |it: &String| it.trim_start_matches("./").trim_end_matches('/').into();
+        let typed = Vec::<String>::from_iter(patterns.iter().map(plain));
+        let patterns = Vec::<String>::from_iter(typed.iter().map(|it| it.nfc().collect()));
+        let mut globs = Vec::new();
         for pattern in &patterns {
-            globs.push(over_letters(&GlobBuilder::new(pattern).literal_separator(true).build()?));
+            let mut glob = GlobBuilder::new(pattern);
+            let glob = glob.literal_separator(true).empty_alternates(true).build()?;
+            // The library reads `**` inside a name as two single stars.
+            globs.push(over_letters(&glob).replace("[^/]*[^/]*", ".*"));
         }
         let globs = RegexSet::new(globs).map_err(|_| SourceError::LongPatterns)?;
-        Ok(Self { patterns, globs, loosened: OnceLock::new() })
+        Ok(Self { patterns, typed, starts: OnceLock::new(), globs, loosened: OnceLock::new() })
     }
 
     /// The patterns that fit `path`, in the folder `root`.
@@ -41,12 +51,33 @@ impl Excludes {
         let inside = path.strip_prefix(root).ok().map(|it| Path::new("/").join(it));
         let starts = [path.parent(), Some(root), root.parent()].into_iter().flatten();
         let spellings = starts.filter_map(|start| path.strip_prefix(start).ok());
-        let fitting = spellings.chain([path]).chain(inside.as_deref()).flat_map(|spelling| {
-            let spelling: String = spelling.to_string_lossy().nfc().collect();
-            let literal = self.patterns().position(|it| as_name(it) == spelling);
-            self.globs.matches(&spelling.replace(MAIN_SEPARATOR, "/")).into_iter().chain(literal)
-        });
-        fitting.map(|number| &self.patterns[number][..]).collect()
+        let spellings = spellings.chain([path]).chain(inside.as_deref());
+        let mut fitting = Vec::from_iter(spellings.flat_map(|it| self.fits(&it.to_string_lossy())));
+        for (start, folder) in self.starts() {
+            if let Ok(rest) = path.strip_prefix(folder) {
+                let as_typed = format!("{start}{}", rest.to_string_lossy());
+                fitting.extend(self.fits(&as_typed).filter(|it| it.starts_with(start)));
+            }
+        }
+        fitting
+    }
+
+    fn fits<'a>(&'a self, spelling: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+        let spelling: String = spelling.nfc().collect();
+        let literal = self.patterns().position(|it| as_name(it) == spelling);
+        let globs = self.globs.matches(&spelling.replace(MAIN_SEPARATOR, "/"));
+        globs.into_iter().chain(literal).map(|number| &self.patterns[number][..])
+    }
+
+    /// Each ends with its slash. The first call reads the disk.
+    fn starts(&self) -> &[(String, PathBuf)] {
+        self.starts.get_or_init(|| {
+            let starts = self.typed.iter().flat_map(|pattern| {
+                pattern.match_indices(is_separator).map(|(at, _)| &pattern[..=at])
+            });
+            let find = |it: &str| Some((it.nfc().collect(), Path::new(it).canonicalize().ok()?));
+            BTreeSet::from_iter(starts).into_iter().filter_map(find).collect()
+        })
     }
 
     /// A bare pattern that fits `inner`, in the file at `outer`, if its letters outside ASCII are
@@ -164,5 +195,13 @@ mod tests {
         assert!(fits("[draft].txt", "a/[draft].txt") && fits("é*", "e\u{301}t"));
         assert!(!fits("a/*.log", "a/b/c.log") && !fits("a/b", "c/a/b") && !fits("leak", "a"));
         assert!(Excludes::new(&["[a".into()]).is_err());
+    }
+
+    #[test]
+    fn b5321_two_stars_cross_a_slash_anywhere_and_an_alternative_may_be_empty() {
+        assert!(fits("a/**.txt", "a/b.txt") && fits("a/**.txt", "a/2024/b.txt"));
+        assert!(fits("a**z", "ab/c/yz") && fits("{a/**.txt,b}", "a/c/d.txt"));
+        assert!(!fits("a/**.txt", "b/a.txt") && !fits("a/*?*", "a/b/c") && !fits(r"a\**", "a*/b"));
+        assert!(fits("*.doc{,x}", "a.doc") && fits("*.doc{,x}", "a.docx"));
     }
 }
