@@ -34,7 +34,10 @@ impl Unpacker {
     }
 
     /// Gives 1 to `most` more bytes, from some of the first that are still [`packed`](Self::packed).
+    /// What follows those in the zip may be given too, and is left alone.
     pub fn unpack(&mut self, packed: &[u8], most: usize) -> Result<Vec<u8>, ZipError> {
+        let left = usize::try_from(self.packed.end.saturating_sub(self.packed.start));
+        let packed = left.ok().and_then(|left| packed.get(..left)).unwrap_or(packed);
         let (taken, bytes) = match &mut self.inflating {
             None => (packed.len().min(most), packed.get(..most).unwrap_or(packed).to_vec()),
             Some(state) => {

@@ -225,3 +225,17 @@ fn a_damaged_zip_gives_an_error_or_right_bytes_under_sound_names() {
     }
     assert!(given > 1000 && refused > 1000, "{given} given and {refused} refused");
 }
+
+#[test]
+fn b5325_an_unpacker_takes_nothing_of_what_follows_its_member() {
+    let zip = zip_of(&["deflated", "stored", "last"]);
+    let directory = directory(&zip).unwrap();
+    for name in ["deflated", "stored"] {
+        let member = directory.file(name).unwrap();
+        let header = member.header_range();
+        let header = &zip[header.start as usize..header.end as usize];
+        let mut unpacker = shelf_zip::Unpacker::new(member, header).unwrap();
+        let rest = &zip[unpacker.packed().start as usize..];
+        assert_eq!(unpacker.unpack(rest, 1 << 20).unwrap(), name.repeat(50).as_bytes());
+    }
+}
