@@ -127,7 +127,8 @@ impl Home {
         self.login_of(&self.settings()?)
     }
 
-    /// Remembers `settings` for the next start. The bridges stay as they are.
+    /// Remembers `settings` for the next start. The bridges stay as they are, and so does the
+    /// proxy's login unless the proxy changes.
     pub fn save_settings(&self, settings: &Settings) -> Result<()> {
         self.change(Change { settings: Some(settings), ..Change::default() })
     }
@@ -137,7 +138,7 @@ impl Home {
         self.change(Change { bridges: Some(lines), ..Change::default() })
     }
 
-    /// Remembers a `USER:PASSWORD` for the proxy, or forgets the one that is there.
+    /// Remembers a `USER:PASSWORD` for the proxy that is saved, or forgets the one that is there.
     pub fn save_proxy_login(&self, login: Option<&str>) -> Result<()> {
         self.change(Change { login: Some(login), ..Change::default() })
     }
@@ -188,16 +189,19 @@ impl Home {
     fn with_change(&self, stored: &Settings, change: Change) -> Result<Settings> {
         let lines = change.bridges.map_or_else(|| self.bridges_of(stored), |it| Ok(it.into()))?;
         let text = Private(String::from_iter(lines.iter().map(|line| format!("{line}\n"))).into());
+        let settings = change.settings.unwrap_or(stored);
         let login = match change.login {
             Some(login) => login.map(|it| it.to_owned().into()),
-            None => self.login_of(stored)?,
+            None if settings.proxy() == stored.proxy() => self.login_of(stored)?,
+            // One proxy's password must not reach another.
+            None => None,
         };
         Ok(Settings {
             version: VERSION,
             bridged: !lines.is_empty(),
             bridges: (!lines.is_empty()).then_some(text),
             proxy_login: login.map(Private),
-            ..change.settings.unwrap_or(stored).clone()
+            ..settings.clone()
         })
     }
 
@@ -282,5 +286,18 @@ mod tests {
         fs::write(folder.path().join(SETTINGS), "version = 2\nproxy_login = 'ada:hush").unwrap();
         let said = home.settings().unwrap_err().to_string();
         assert!(said.contains("line 2") && !said.contains("hush"), "{said}");
+    }
+
+    #[test]
+    fn b5329_a_password_is_kept_only_until_the_proxy_changes() {
+        let (_folder, home, _) = home_and_bridge();
+        let first = Settings { socks5: Some("first:9".into()), ..Settings::default() };
+        let second = Settings { socks5: Some("second:9".into()), ..Settings::default() };
+        let same = Settings { front_page: false, ..first.clone() };
+        for (next, is_kept) in [(same, true), (second, false), (Settings::default(), false)] {
+            home.save_way(&first, &[], Some("ada:hush")).unwrap();
+            home.save_settings(&next).unwrap();
+            assert_eq!(home.proxy_login().unwrap().is_some(), is_kept);
+        }
     }
 }
