@@ -27,8 +27,8 @@ const LINE_LABEL: &str = "lanternshelf 6 bridge line";
 const TICKET_LABEL: &str = "lanternshelf 6 bridge ticket";
 /// Each further bridge of a guard is tried this much later.
 const NEXT_AFTER: Duration = Duration::from_secs(1);
-/// A bridge that has not answered by then is named, while its dial goes on.
-const SILENT_AFTER: Duration = Duration::from_secs(7);
+/// A bridge or proxy that has not answered by then is named, while its dial goes on.
+pub const SILENT_AFTER: Duration = Duration::from_secs(7);
 /// Five bytes make eight letters.
 const GROUP: (usize, usize) = (5, 8);
 

@@ -330,7 +330,8 @@ impl Status {
             Some(Outage::GuardsGone) if cfg!(target_family = "wasm") => {
                 Notice::new("warning-tab-unanswered", UNANSWERED_IN_A_TAB)
             }
-            Some(Outage::GuardsGone) => Notice::new(
+            // A proxy that refuses every target, or shows a portal, looks the same.
+            Some(Outage::GuardsGone) if self.proxy().is_none() => Notice::new(
                 "warning-guards-gone",
                 "offline: the guards in your network file have gone or changed, or something turns \
                  connections to them away. Try later, or get a newer network file. Bridges, a \

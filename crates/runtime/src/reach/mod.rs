@@ -9,6 +9,7 @@ mod web;
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -17,7 +18,7 @@ use rustls::sign::CertifiedKey;
 use shelf_net::{
     bridge::{self, Line, first_to_succeed},
     host::Stream,
-    identity::Contact,
+    identity::{Contact, ServerId},
     obstacle::{Obstacle, Obstacles},
     roster::{Directory, is_public},
     tls,
@@ -66,7 +67,7 @@ impl Reach {
         let outcome = if self.bridges.is_empty() {
             let other =
                 self.directory.as_ref().and_then(|it| it.current().admitted(&to.id)?.other_address);
-            match self.connect(home, to.address, other).await {
+            match self.naming_silent_proxy(to.id, self.connect(home, to.address, other)).await {
                 Ok(tcp) => {
                     tls::dial(&to, own, Socket::dialled(tcp, traffic, self.proxy.is_some())?).await
                 }
@@ -76,8 +77,30 @@ impl Reach {
             let through = |url| self.through_site(url, to, own.clone(), traffic.clone());
             bridge::dial(&self.bridges, to.id, &self.obstacles, through).await
         };
-        self.obstacles.note(to.id, &outcome, self.bridges.is_empty());
+        match (&self.proxy, &outcome) {
+            // It may refuse every target, or show a portal's page, which looks like a guard that has gone.
+            (Some(proxy), Err(error))
+                if self.bridges.is_empty() && Obstacle::of(error).is_none() =>
+            {
+                let what = "does not lead to a guard. If the proxy works, get a newer network file";
+                self.obstacles.note::<()>(to.id, &Err(proxy.passing(what)), false);
+            }
+            _ => self.obstacles.note(to.id, &outcome, self.bridges.is_empty()),
+        }
         outcome
+    }
+
+    /// Notes the silence of the proxy, if there is one, since the caller gives up before any error comes.
+    async fn naming_silent_proxy<T>(&self, to: ServerId, connect: impl Future<Output = T>) -> T {
+        let mut connect = pin!(connect);
+        if let Some(proxy) = &self.proxy {
+            if let Ok(outcome) = tokio::time::timeout(bridge::SILENT_AFTER, &mut connect).await {
+                return outcome;
+            }
+            let silence = proxy.passing("does not answer, or is slow to reach a guard");
+            self.obstacles.note::<()>(to, &Err(silence), false);
+        }
+        connect.await
     }
 
     /// `other` is tried only for lack of a route, so that no server can ask for both of our addresses.

@@ -141,7 +141,7 @@ impl Proxy {
         })
     }
 
-    fn passing(&self, what: impl fmt::Display) -> io::Error {
+    pub(super) fn passing(&self, what: impl fmt::Display) -> io::Error {
         Obstacle::passing(format!("the proxy at {} {what}", self.address))
     }
 

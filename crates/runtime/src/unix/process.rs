@@ -3,17 +3,19 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io,
+    io::{self, Write},
     os::unix::fs::MetadataExt,
     path::Path,
     process::Command,
+    thread::sleep,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
 use rustix::{
-    fs::{FlockOperation, fcntl_lock},
+    fs::{FlockOperation, fcntl_lock, flock},
     io::Errno,
     process::{self, FlockType, Pid, Resource, Rlimit},
 };
@@ -29,6 +31,10 @@ const DETACH: &str = "LANTERNSHELF_DETACH";
 const TETHER: &str = "LANTERNSHELF_TETHER";
 /// macOS calls its limit infinite, and refuses more than this.
 const DESCRIPTORS_MAX: u64 = if cfg!(target_os = "macos") { 10_240 } else { 1 << 20 };
+
+/// A process that is ending loses its second lock a moment after its first.
+const SECOND_LOCK_TRIES: u32 = 200;
+const SECOND_LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 /// Sets up any of our processes. Each step is an improvement that the system may refuse.
 pub fn prepare() {
@@ -72,11 +78,15 @@ static HELD: Mutex<BTreeSet<(u64, u64)>> = Mutex::new(BTreeSet::new());
 pub(crate) struct Claim {
     id: (u64, u64),
     lock: Option<File>,
+    /// An app that copies its own home closes a descriptor of `lock`, and so loses that lock. This
+    /// file has one of the other kind, which lasts, but does not name its owner.
+    pid: Option<File>,
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut held = HELD.lock();
+        unlock(self);
         // Closed later, it would end the claim that another thread makes next.
         self.lock = None;
         held.remove(&self.id);
@@ -85,6 +95,7 @@ impl Drop for Claim {
 
 /// Frees the folder for other processes. If that fails, the end of this one does it.
 pub(crate) fn unlock(claim: &Claim) {
+    let _ = claim.pid.as_ref().map(|pid| flock(pid, FlockOperation::NonBlockingUnlock));
     let _ = claim.lock.as_ref().map(|lock| fcntl_lock(lock, FlockOperation::NonBlockingUnlock));
 }
 
@@ -106,22 +117,40 @@ pub(crate) fn claim(folder: &Path) -> Result<Option<Claim>> {
         Err(Errno::AGAIN | Errno::ACCESS) => return Ok(None),
         locked => locked?,
     }
+    let own_id = format!("{}\n", std::process::id());
     // An app that runs as root must leave the folder's owner a file that they can write.
     if disk::other_owner(folder).is_some() {
         let _ = files::open_appending(&folder.join("pid"));
     }
-    match fs::write(folder.join("pid"), format!("{}\n", std::process::id())) {
-        // Only scripts read it, so a full disk need not stop the process.
-        Err(error)
-            if matches!(
-                error.kind(),
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
-            ) => {}
-        written => written?,
+    let pid = unless_full(File::options().append(true).create(true).open(folder.join("pid")))?;
+    if let Some(mut pid) = pid.as_ref() {
+        if stays_locked(pid) {
+            return Ok(None);
+        }
+        unless_full(pid.set_len(0).and_then(|()| pid.write_all(own_id.as_bytes())))?;
     }
     let id = lock.metadata().map(|it| (it.dev(), it.ino()))?;
     held.insert(id);
-    Ok(Some(Claim { id, lock: Some(lock) }))
+    Ok(Some(Claim { id, lock: Some(lock), pid }))
+}
+
+/// Locks `pid`, and says so if another process keeps it. A disk may lack this kind of lock.
+fn stays_locked(pid: &File) -> bool {
+    (0..SECOND_LOCK_TRIES).all(|tries| {
+        if tries > 0 {
+            sleep(SECOND_LOCK_PAUSE);
+        }
+        flock(pid, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
+    })
+}
+
+/// A process can do without its `pid`, so a full disk need not stop it.
+fn unless_full<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    match outcome {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 /// Whether `lock` is no longer the lock of `folder`. A disk that fails to say is no proof.
