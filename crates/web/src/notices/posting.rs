@@ -41,6 +41,7 @@ pub fn of_post(error: &PostError) -> Option<Notice> {
         PostError::Publish(inner) => notice_of(inner),
         // Only the commands post several entries at once, or close a feed.
         PostError::Entries
+        | PostError::Twice(..)
         | PostError::PartlyPosted(_)
         | PostError::Unknown
         | PostError::Changed => return None,

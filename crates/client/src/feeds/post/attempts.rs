@@ -13,6 +13,7 @@ use super::{
     order::{Placed, PlannedPosts},
     own_work::OwnWork,
     proposer::{Base, Proposer},
+    repeats,
 };
 use crate::{Client, PublishError, feeds::ENTRIES_MAX};
 use shelf_format::feed::{Entry, FeedSecret, LATEST_MAX, Link, PAGE_ENTRIES_MAX, Page, Pointer};
@@ -54,6 +55,7 @@ impl<'a> Attempts<'a> {
             return Err(PostError::Entries);
         }
         posts.iter().try_for_each(Post::check)?;
+        repeats::check_among(posts)?;
         client.has_pass().then_some(()).ok_or(PublishError::NoPass)?;
         let base = Base::of(secret, Delivery::new(client, secret).peek().await?)?;
         let history = History::default();

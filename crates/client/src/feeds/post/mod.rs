@@ -73,6 +73,12 @@ pub enum PostError {
     Copies,
     #[error("one step can add 1 to {PAGE_ENTRIES_MAX} entries")]
     Entries,
+    /// Their places in the step, from 1.
+    #[error(
+        "posts {0} and {1} of this step are the same, or correct the same entry, so nothing was \
+         posted. Leave one out"
+    )]
+    Twice(usize, usize),
     #[error("the feed has no entry {0} on the servers that answer. If it was confirmed, try later")]
     NoSuchEntry(Label),
     /// Each one's label, and what it corrects. No error holds a title (R15).

@@ -4,6 +4,21 @@ use shelf_format::feed::{Entry, Label, Version};
 
 use super::{Post, PostError, Posted, history::History};
 
+/// Refuses a step with a post that would repeat an earlier one of it, or hide its correction.
+pub(super) fn check_among(posts: &[Post]) -> Result<(), PostError> {
+    for (at, later) in posts.iter().enumerate() {
+        let clashes = |earlier: &Post| match (earlier.replaces, later.replaces) {
+            (_, None) => earlier.title.trim() == later.title.trim() && earlier.key == later.key,
+            (Some(first), Some(second)) => first.agrees_with(&second),
+            (None, Some(_)) => false,
+        };
+        if let Some(earlier) = posts[..at].iter().position(clashes) {
+            return Err(PostError::Twice(earlier + 1, at + 1));
+        }
+    }
+    Ok(())
+}
+
 impl History {
     /// The places of `posts`, if it has them in a row.
     pub(super) fn find(&self, posts: &[Post]) -> Option<Vec<usize>> {

@@ -4,6 +4,7 @@
 #![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
 #![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
 
+mod ahead;
 mod flat;
 mod tree;
 
@@ -23,7 +24,7 @@ use shelf_format::{
     layout::{Kind, Part},
 };
 
-use self::{flat::Flat, tree::Tree};
+use self::{ahead::read_ahead, flat::Flat, tree::Tree};
 use super::{FetchError, Publication, Slice};
 
 /// A walk reads this many entries at a time, and this many such pages ahead.
@@ -195,11 +196,13 @@ impl Folder {
             if numbers.is_empty() {
                 walk.finish()?;
             }
+            let host = this.publication().carrier().host().clone();
             let pages = stream::iter(numbers.step_by(PAGE_ENTRIES)).map(move |start| {
                 let this = this.clone();
                 async move { this.stretch(part_of(start..end, 0, PAGE_ENTRIES)).await }
             });
-            let entries = pages.buffered(PAGES_AHEAD).map_ok(|page| stream::iter(page).map(Ok));
+            let entries =
+                read_ahead(host, pages, PAGES_AHEAD).map_ok(|page| stream::iter(page).map(Ok));
             let mut check = move |entry: Listed| {
                 let parent = walk.take(&entry)?;
                 if entry.number.saturating_add(1) == end {
