@@ -41,6 +41,8 @@ pub enum Extracted {
     Missing,
     /// What follows is of the attachment or member with this path in the outermost file.
     Inner(String),
+    /// The current file is left unread only because no confined worker could be had.
+    NoWorker,
 }
 
 /// How many bytes may be unpacked from a file of `size` bytes, and how much text it may give.
@@ -71,7 +73,7 @@ impl Extraction<'_> {
         let (mut rereader, out) = (Rereader::default(), self.tell);
         let tell = &mut |told| match told {
             Extracted::Text(text) => rereader.push(&text, &mut |it| tell_text(it, out)),
-            Extracted::Missing => out(told),
+            Extracted::Missing | Extracted::NoWorker => out(told),
             Extracted::Inner(_) => {
                 rereader.finish(&mut |it| tell_text(it, out));
                 out(told);
@@ -130,7 +132,10 @@ impl Extraction<'_> {
                 self.text(&stripper.finish());
                 Coverage::whole_if(!is_garbled) & codes.coverage()
             }
-            _ if self.is_cautious => return Err(Error::NoWorker),
+            _ if self.is_cautious => {
+                (self.tell)(Extracted::NoWorker);
+                return Err(Error::NoWorker);
+            }
             Kind::Mail => self.mail(place, &read_whole(file)?)?,
             Kind::Mailbox => {
                 messages(BufReader::with_capacity(64 << 10, file)).try_for_each(|it| {

@@ -150,7 +150,7 @@ impl Parser {
             told_bytes += match &told {
                 Extracted::Text(text) => text.len() as u64,
                 Extracted::Inner(path) => FILE_COST.max(path.len() as u64),
-                Extracted::Missing => 0,
+                Extracted::Missing | Extracted::NoWorker => 0,
             };
             if told_bytes > allowance(size) {
                 return ControlFlow::Break(());

@@ -28,7 +28,7 @@ fn texts(name: &str, bytes: &[u8]) -> BTreeMap<String, (String, bool)> {
     let mut take = |told| {
         match told {
             Extracted::Text(text) => all.last_mut().unwrap().1.0.push_str(&text),
-            Extracted::Missing => all.last_mut().unwrap().1.1 = false,
+            Extracted::Missing | Extracted::NoWorker => all.last_mut().unwrap().1.1 = false,
             Extracted::Inner(path) => all.push((path, (String::new(), true))),
         }
         ControlFlow::Continue(())

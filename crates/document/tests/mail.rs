@@ -33,7 +33,7 @@ fn searched(name: &str, bytes: &[u8]) -> (String, bool) {
         match told {
             Extracted::Text(text) => all += &text,
             Extracted::Inner(path) => all += &format!("<{path}>"),
-            Extracted::Missing => is_whole = false,
+            Extracted::Missing | Extracted::NoWorker => is_whole = false,
         }
         ControlFlow::Continue(())
     };

@@ -3,6 +3,8 @@
 //! A [`Service`] runs a client from its [`Home`](home::Home). Start it once and keep it running:
 //! its link sends at a constant rate, and starting it for one fetch would show that fetch.
 //!
+//! To publish or read mail, PDFs and Office files, begin `main` with [`serve_if_worker`].
+//!
 //! ```no_run
 #![doc = include_str!("../examples/fetch.rs")]
 //! ```

@@ -15,7 +15,7 @@ use tokio_util::io::StreamReader;
 use crate::{
     Error, LeftPublishing, Service, checkpoint,
     home::Home,
-    source::{Source, SourceError, no_worker},
+    source::{HeldPipe, Source, SourceError, no_worker, tokens_max},
 };
 
 const CHUNKS_AHEAD: usize = 4;
@@ -57,6 +57,9 @@ impl Service {
 
     /// Publishes a surveyed source, resuming an earlier try. It gives a key only once every block
     /// is saved, and only if the source is still what was surveyed.
+    ///
+    /// Mail, PDFs and Office files need [`serve_if_worker`](crate::serve_if_worker). With an
+    /// allowance, a pipe is read to its end before anything is spent. A pipe has only one try.
     ///
     /// It looks for no covered text or identifying details. `shelf_summary::with_reports` does.
     pub async fn publish_source(
@@ -112,11 +115,16 @@ impl Service {
         has_agreed: bool,
         progress: &Progress,
     ) -> Result<FileKey, Error> {
+        let held = self.hold_pipe(source).await?.map(Arc::new);
+        let draft = match &held {
+            Some(held) => draft.of_stripes(held.stripes),
+            None => draft,
+        };
         let work = self.client().standing_out(has_agreed).begin(&draft.plan()).await?;
         let mut is_unread = true;
         let open = || {
             let can_read = std::mem::take(&mut is_unread) || source.size().is_some();
-            can_read.then(|| read_in_background(source.clone(), self.home().clone()))
+            can_read.then(|| read_in_background(source.clone(), held.clone(), self.home().clone()))
         };
         let key = work.publish(draft, open, progress).await.map_err(|error| match error {
             PublishError::Source(cause) => match cause.downcast::<SourceError>() {
@@ -129,6 +137,29 @@ impl Service {
         self.host().blocking(move || source.ensure_unchanged()).await?;
         self.note_finished(ticket).await;
         Ok(key)
+    }
+
+    /// All of a pipe that must be paid for, so that nothing is spent on one that fails or does not fit.
+    async fn hold_pipe(&self, source: &Arc<Source>) -> Result<Option<HeldPipe>, SourceError> {
+        let Some(allowance) = self.status().allowance.filter(|_| source.size().is_none()) else {
+            return Ok(None);
+        };
+        let stripes_max = tokens_max(&allowance).map_or(usize::MAX, |tokens| tokens as usize);
+        let (source, home) = (source.clone(), self.home().clone());
+        let (report, held) = oneshot::channel();
+        let hold = move || {
+            let held = HeldPipe::fill(home.path(), &source.name, stripes_max, |keep| {
+                let keep = |chunk| match report.is_closed() {
+                    true => Err(io::ErrorKind::BrokenPipe.into()),
+                    false => keep(chunk),
+                };
+                source.read_refusing_packed_secrets(&home, |_, _| no_worker(), keep)
+            });
+            let _ = report.send(held);
+        };
+        // A thread of its own, since a pipe may stay silent for hours.
+        thread::Builder::new().spawn(hold).map_err(SourceError::Cancelled)?;
+        held.await.map_err(|error| SourceError::Cancelled(io::Error::other(error)))?.map(Some)
     }
 
     /// Publishes a stream. A `ticket` names its exact content, so that the publish can be resumed.
@@ -217,7 +248,11 @@ async fn watch_in_background(
     change.await
 }
 
-fn read_in_background(source: Arc<Source>, home: Home) -> impl AsyncRead + Send {
+fn read_in_background(
+    source: Arc<Source>,
+    held: Option<Arc<HeldPipe>>,
+    home: Home,
+) -> impl AsyncRead + Send {
     let (chunks, mut queue) = mpsc::channel(CHUNKS_AHEAD);
     let failures = chunks.clone();
     let read = move || {
@@ -225,7 +260,11 @@ fn read_in_background(source: Arc<Source>, home: Home) -> impl AsyncRead + Send 
             let sent = chunks.blocking_send(Ok(Bytes::from(chunk)));
             sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
         };
-        if let Err(error) = source.read_refusing_packed_secrets(&home, |_, _| no_worker(), send) {
+        let read = match held {
+            Some(held) => held.read_chunks(send),
+            None => source.read_refusing_packed_secrets(&home, |_, _| no_worker(), send),
+        };
+        if let Err(error) = read {
             let _ = chunks.blocking_send(Err(io::Error::other(error)));
         }
     };

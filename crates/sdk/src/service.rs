@@ -8,7 +8,10 @@ use std::{
 
 use shelf_client::{Client, Feeds, FetchError, Folder, Publication, feeds, status::Setup};
 use shelf_format::{PassKey, folder::Manifest};
-use shelf_net::{host::Host, roster::NetworkFile};
+use shelf_net::{
+    host::{Host, Task},
+    roster::NetworkFile,
+};
 use shelf_runtime::{Machine, Reach, congestion};
 use tokio::sync::Notify;
 use zeroize::Zeroizing;
@@ -17,7 +20,7 @@ use crate::{
     Error, Hold, HoldError, HoldSpan, Status, checkpoint, guard_list,
     home::{Claim, Home, HomeError, Settings},
     keeping::Vault,
-    scouting,
+    scouting, visits,
 };
 
 /// A large roster takes megabytes to save, and changes all day.
@@ -38,6 +41,8 @@ pub struct Service {
     secret: Zeroizing<[u8; 32]>,
     settled_at: OnceLock<Instant>,
     stop: Notify,
+    /// It runs unasked, since an app that is killed must have booked its visit too.
+    _booking: Task,
 }
 
 impl Service {
@@ -92,6 +97,7 @@ impl Service {
         let feeds =
             Feeds::start(&client, feeds::Settings { front_page: settings.front_page, ..ahead });
         let (vault, (settled_at, stop)) = (Vault::new(claim, &feeds), Default::default());
+        let booking = visits::keep_saved(client.clone(), home.clone());
         Ok(Arc::new(Self {
             client,
             feeds,
@@ -103,6 +109,7 @@ impl Service {
             secret,
             settled_at,
             stop,
+            _booking: booking,
         }))
     }
 
@@ -115,7 +122,7 @@ impl Service {
     /// Saves new lists and kept follows, and drops old checkpoints, for ever. Timers and the
     /// stewards' decisions drive it, so that file times show no demand.
     pub async fn maintain(&self) {
-        tokio::join!(self.keep_roster_saved(), self.keep_follows_saved(), self.keep_visits_saved());
+        tokio::join!(self.keep_roster_saved(), self.keep_follows_saved());
     }
 
     async fn keep_roster_saved(&self) {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shelf_client::carrier::FastRecord;
+use shelf_client::{Client, carrier::FastRecord};
+use shelf_net::host::{Pool, Task};
 use shelf_runtime::files;
 
 use crate::{
@@ -45,20 +46,23 @@ impl Home {
     }
 }
 
-impl Service {
-    /// Saves the record whenever it changes, for as long as the client runs.
-    pub(crate) async fn keep_visits_saved(&self) {
-        let mut saved = self.home().fast_record().unwrap_or_default();
-        while let Some(record) = self.client().carrier().fast_record() {
+/// Saves the record whenever it changes, until the task is dropped.
+pub(crate) fn keep_saved(client: Client, home: Home) -> Task {
+    let (host, mut saved) =
+        (client.carrier().host().clone(), home.fast_record().unwrap_or_default());
+    host.clone().spawn_owned(Pool::Work, async move {
+        while let Some(record) = client.carrier().fast_record() {
             if std::mem::replace(&mut saved, record) != record {
-                let home = self.home().clone();
-                let saving = self.host().blocking(move || home.save_fast_record(record));
+                let home = home.clone();
+                let saving = host.blocking(move || home.save_fast_record(record));
                 saving.await.unwrap_or_else(|error| log::warn!("the visit was not noted: {error}"));
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
-    }
+    })
+}
 
+impl Service {
     /// For a client that is about to stop.
     pub(crate) fn save_visits(&self) -> Result<(), HomeError> {
         let record = self.client().carrier().fast_record();

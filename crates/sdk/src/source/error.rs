@@ -45,6 +45,13 @@ pub enum SourceError {
         printable_path(.0)
     )]
     Unsearched(PathBuf),
+    /// No confined worker could be had to read a document.
+    #[error(
+        "{} cannot be searched for secrets and old keys, since no confined worker starts, so \
+         there is no key. Try again. An app must begin `main` with `shelf_sdk::serve_if_worker()`",
+        printable_path(.0)
+    )]
+    NoWorker(PathBuf),
     /// The folder is a client's home.
     #[error(
         "{} is a client's home, whose secrets could identify you. Choose another folder",
@@ -60,6 +67,12 @@ pub enum SourceError {
     /// A pipe or a command gave no bytes.
     #[error("the pipe was empty. Check the program that feeds it")]
     EmptyPipe,
+    /// An earlier try has taken some or all of a pipe's bytes.
+    #[error(
+        "an earlier try has read from the pipe, so its start is gone and there is no key. Start \
+         the program that feeds it again, or publish from a file"
+    )]
+    UsedPipe,
     /// A pipe takes more than the pass is ever allowed.
     #[error(
         "the pipe is larger than the pass's whole allowance, so nothing was spent. Ask a steward for more"

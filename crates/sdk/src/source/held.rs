@@ -2,10 +2,15 @@
 
 use std::{io, ops::Range, path::Path};
 
-use shelf_client::{Kind, Meter, PUBLISH_BYTES_MAX, PublishError};
+use shelf_client::{Kind, Meter, PUBLISH_BYTES_MAX, PublishError, status::Allowance};
 use shelf_index::Scratch;
 
 use super::{SourceError, sealed::SealedFile};
+
+/// The most that the pass could pay. Before the first draw, that is not known.
+pub fn tokens_max(allowance: &Allowance) -> Option<u32> {
+    Some(allowance.balance.allowance.max(allowance.balance.left())).filter(|it| *it > 0)
+}
 
 /// All that a pipe gave, and what it costs.
 pub struct HeldPipe {

@@ -117,7 +117,7 @@ impl Source {
             screening.take(&told);
             match told {
                 Extracted::Text(piece) => kept = text.push(&piece),
-                Extracted::Missing => text.lacks_text(),
+                Extracted::Missing | Extracted::NoWorker => text.lacks_text(),
                 Extracted::Inner(inner) => {
                     let next = builder.file([&outer, inner.as_bytes()].join(&b'/'));
                     kept = std::mem::replace(&mut text, next).finish();

@@ -33,7 +33,7 @@ use std::{
 pub use error::SourceError;
 pub use excludes::Excludes;
 use file::Snapshot;
-pub use held::HeldPipe;
+pub use held::{HeldPipe, tokens_max};
 pub(crate) use packed::no_worker;
 use parking_lot::Mutex;
 use shelf_client::{PUBLISH_BYTES_MAX, Ticket};
@@ -78,9 +78,9 @@ enum Content {
     File(Snapshot),
     Folder(Box<Survey>),
     /// Standard input, or a path that can be read only once.
-    Pipe,
+    Pipe(stream::Pipe),
     /// Standard input that a shell has led to a file. It is read as a pipe, but can be seen to change.
-    Redirected(stream::Stamp),
+    Redirected(stream::Pipe, stream::Stamp),
     /// The output of the program at the source's path.
     Output(stream::Program),
 }
@@ -94,7 +94,7 @@ impl Source {
 
     /// The same, with more say in what a folder leaves out. `steps` follows this and later passes.
     pub fn survey_with(path: &Path, choice: Choice, steps: &Steps) -> Result<Self, SourceError> {
-        let pipe = Self::untitled(path.into(), Content::Pipe);
+        let pipe = Self::untitled(path.into(), Content::Pipe(stream::Pipe::default()));
         let pipe = pipe.allowing_keys_in(choice.may_hold_keys.clone());
         if let Some(pattern) = choice.excludes.patterns().next()
             && (path == "-" || !path.metadata().map_err(unreadable(path))?.is_dir())
@@ -102,7 +102,8 @@ impl Source {
             return Err(SourceError::ExcludeInside { pattern: pattern.into(), path: path.into() });
         }
         if path == "-" {
-            let content = stream::Stamp::of_input().map_or(Content::Pipe, Content::Redirected);
+            let redirected = |stamp| Content::Redirected(stream::Pipe::default(), stamp);
+            let content = stream::Stamp::of_input().map_or(pipe.content, redirected);
             return Ok(Self { content, ..pipe });
         }
         let found = path.metadata().map_err(unreadable(path))?;
@@ -208,11 +209,12 @@ impl Source {
             Content::Folder(survey) => {
                 Some(survey.manifest.content_bytes() + self.built_index().map_or(0, |it| it.size))
             }
-            Content::Pipe | Content::Redirected(_) | Content::Output(_) => None,
+            Content::Pipe(_) | Content::Redirected(..) | Content::Output(_) => None,
         }
     }
 
-    /// Passes the whole stream to `send`, in chunks of 1 to [`CHUNK_BYTES`] bytes.
+    /// Passes the whole stream to `send`, in chunks of 1 to [`CHUNK_BYTES`] bytes. A pipe can be
+    /// read only once.
     pub fn read_chunks(
         &self,
         mut send: impl FnMut(Vec<u8>) -> io::Result<()>,
@@ -277,7 +279,7 @@ impl Source {
         &self,
         compared: &mut BTreeMap<PathBuf, i64>,
     ) -> Result<(), SourceError> {
-        if matches!(self.content, Content::Redirected(old) if stream::Stamp::of_input() != Some(old))
+        if matches!(self.content, Content::Redirected(_, old) if stream::Stamp::of_input() != Some(old))
         {
             return Err(SourceError::Changed("standard input".into()));
         }
@@ -300,9 +302,10 @@ impl Source {
     fn read(&self, send: &mut impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), SourceError> {
         let refuses_keys = self.refuses_keys_in(&self.path);
         match &self.content {
-            Content::Pipe => stream::read_pipe(&self.path, refuses_keys, send),
-            Content::Redirected(_) => stream::read_pipe(&self.path, refuses_keys, send)
-                .and_then(|()| self.ensure_unchanged()),
+            Content::Pipe(pipe) => pipe.read(&self.path, refuses_keys, send),
+            Content::Redirected(pipe, _) => {
+                pipe.read(&self.path, refuses_keys, send).and_then(|()| self.ensure_unchanged())
+            }
             Content::Output(program) => {
                 stream::read_output(&self.path, program, refuses_keys, send)
             }

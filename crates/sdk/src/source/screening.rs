@@ -25,6 +25,7 @@ pub(super) struct Screening<'a> {
     /// The attachment or member that is being told of.
     inner: Option<String>,
     is_unread: bool,
+    lacks_worker: bool,
     /// Whether it is or holds an archive that may have any name in it.
     has_unlisted: bool,
     /// A pattern that may fit a name whose letters are a guess.
@@ -65,6 +66,7 @@ impl<'a> Screening<'a> {
             fitting: None,
             inner: None,
             is_unread: false,
+            lacks_worker: false,
             has_unlisted: false,
             unsure: None,
         }
@@ -74,6 +76,7 @@ impl<'a> Screening<'a> {
         if let (Some(search), Extracted::Text(text)) = (&mut self.keys, told) {
             search.push(text.as_bytes());
         }
+        self.lacks_worker |= *told == Extracted::NoWorker;
         if self.excludes.is_none() {
             return;
         }
@@ -128,6 +131,9 @@ impl<'a> Screening<'a> {
     }
 
     pub(super) fn finish(mut self) -> Result<(), SourceError> {
+        if self.lacks_worker {
+            return Err(SourceError::NoWorker(self.path.into()));
+        }
         // An office file is a zip too, but nobody means its parts.
         let is_document = Kind::of(self.path.as_os_str().as_encoded_bytes()).is_some();
         let name = self.path.to_string_lossy();

@@ -6,6 +6,10 @@ use std::{
     io::{self, Read},
     path::Path,
     process::{Child, Command, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::sleep,
     time::{Duration, SystemTime},
 };
@@ -32,16 +36,32 @@ impl Stamp {
     }
 }
 
-/// Reads the pipe at `path`, where `-` is standard input.
-pub(super) fn read_pipe(
-    path: &Path,
-    refuses_keys: bool,
-    send: &mut impl FnMut(&[u8]) -> io::Result<()>,
-) -> Result<(), SourceError> {
-    if path == "-" {
-        copy(io::stdin(), path, refuses_keys, send)
-    } else {
-        copy(File::open(path).map_err(unreadable(path))?, path, refuses_keys, send)
+/// A second reading would take the rest of a pipe for all of it, so there is none.
+#[derive(Default)]
+pub(super) struct Pipe {
+    was_opened: AtomicBool,
+}
+
+/// Every survey of standard input means the same bytes.
+static INPUT_WAS_OPENED: AtomicBool = AtomicBool::new(false);
+
+impl Pipe {
+    /// Reads the pipe at `path`, where `-` is standard input.
+    pub(super) fn read(
+        &self,
+        path: &Path,
+        refuses_keys: bool,
+        send: &mut impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<(), SourceError> {
+        let is_input = ["-", "/dev/stdin", "/dev/fd/0"].iter().any(|it| path == *it);
+        let was_opened = if is_input { &INPUT_WAS_OPENED } else { &self.was_opened };
+        if was_opened.swap(true, Relaxed) {
+            Err(SourceError::UsedPipe)
+        } else if path == "-" {
+            copy(io::stdin(), path, refuses_keys, send)
+        } else {
+            copy(File::open(path).map_err(unreadable(path))?, path, refuses_keys, send)
+        }
     }
 }
 
@@ -53,7 +73,8 @@ pub(super) struct Program {
 
 enum State {
     New,
-    Running(Child),
+    /// The latest run. Each reader holds its own too, and ends and judges only that.
+    Running(Arc<Mutex<Child>>),
     Ended,
 }
 
@@ -65,7 +86,7 @@ impl Program {
     /// Kills it if it runs, and keeps it from starting.
     pub(super) fn end(&self) {
         match &mut *self.state.lock() {
-            State::Running(child) => drop(child.kill()),
+            State::Running(child) => drop(child.lock().kill()),
             state => *state = State::Ended,
         }
     }
@@ -86,18 +107,17 @@ pub(super) fn read_output(
     let started = Command::new(program).args(&command.arguments).stdout(Stdio::piped()).spawn();
     let mut child = started.map_err(cannot_run)?;
     let output = child.stdout.take().expect("its output is piped");
-    *state = State::Running(child);
+    let child = Arc::new(Mutex::new(child));
+    *state = State::Running(child.clone());
     drop(state);
     let copied = copy(output, program, refuses_keys, send);
     let was_read_whole = matches!(copied, Ok(()) | Err(SourceError::EmptyPipe));
     if !was_read_whole {
-        command.end();
+        let _ = child.lock().kill();
     }
     // Waiting under the lock would keep it from being ended.
     let status = loop {
-        if let State::Running(child) = &mut *command.state.lock()
-            && let Some(status) = child.try_wait().map_err(cannot_run)?
-        {
+        if let Some(status) = child.lock().try_wait().map_err(cannot_run)? {
             break status;
         }
         sleep(Duration::from_millis(5));
@@ -142,5 +162,40 @@ fn copy(
         (true, _) => Err(SourceError::Secret(name.into())),
         (_, true) => Err(SourceError::HoldsKey(name.into())),
         _ => Ok(()),
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::{io::Write, os::fd::AsRawFd};
+
+    use super::*;
+    use crate::source::Source;
+
+    #[test]
+    fn b5323_a_pipe_that_was_read_in_part_never_gives_its_tail() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        let path = format!("/dev/fd/{}", reader.as_raw_fd());
+        let source = Source::survey(path.as_ref(), false).unwrap();
+        std::thread::spawn(move || writer.write_all(&[b'x'; 8 * CHUNK_BYTES]));
+        let cancelled = source.read_chunks(|_| Err(io::ErrorKind::BrokenPipe.into()));
+        assert!(matches!(cancelled, Err(SourceError::Cancelled(_))));
+        assert!(source.read_chunks(|_| panic!("the tail was given")).is_err());
+    }
+
+    #[test]
+    fn b5360_each_run_of_a_command_is_judged_by_its_own_exit_status() {
+        let folder = tempfile::tempdir().unwrap();
+        let fails_once = r#"echo text; ! mkdir "$0/ran" 2>/dev/null"#;
+        let has_run = format!("{fails_once}; status=$?; head -c 1000000 /dev/zero; exit $status");
+        let arguments = vec!["-c".into(), has_run.into(), folder.path().into()];
+        let source = Source::output_of("sh".into(), arguments);
+        let mut second = None;
+        let first = source.read_chunks(|_| {
+            second.get_or_insert_with(|| source.read_chunks(|_| Ok(())));
+            Ok(())
+        });
+        assert!(matches!(second, Some(Ok(()))));
+        assert!(matches!(first, Err(SourceError::CommandFailed { .. })));
     }
 }

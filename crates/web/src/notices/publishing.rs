@@ -65,9 +65,12 @@ pub fn of_source(error: &SourceError) -> Option<Notice> {
         SourceError::CannotIndex { folder, cause } => {
             about("error-source-unindexed", folder).with("reason", cause.to_string())
         }
+        // Its advice is for the maker of an app.
+        SourceError::NoWorker(_) => return None,
         // Only the commands publish a pipe or a program's output, or stop at a price or a signal.
         SourceError::PackedInPipe
         | SourceError::EmptyPipe
+        | SourceError::UsedPipe
         | SourceError::OverAllowance
         | SourceError::CannotHold { .. }
         | SourceError::CannotRun { .. }

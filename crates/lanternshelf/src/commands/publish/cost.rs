@@ -7,14 +7,10 @@ use std::{
 
 use anyhow::{Result, bail};
 use shelf_client::{Cost, Reuse};
-use shelf_sdk::{Allowance, Status, home::Home, source::Source};
+pub(super) use shelf_sdk::source::tokens_max;
+use shelf_sdk::{Status, home::Home, source::Source};
 
 use crate::control::{self, Connection, Reply, Request, UNEXPECTED};
-
-/// The most that the pass could pay. Before the first draw, that is not known.
-pub(super) fn tokens_max(allowance: &Allowance) -> Option<u32> {
-    Some(allowance.balance.allowance.max(allowance.balance.left())).filter(|it| *it > 0)
-}
 
 /// Asks the running client. `None` for a pipe, or if its pass has no limit.
 pub(super) fn cost_of(
