@@ -93,6 +93,8 @@ impl Bookmark {
 
     /// Works out what is owed at `date`.
     pub fn plan(&mut self, date: Duration) {
+        // The keeper may still be reading its labels, and no bookmark is written without a date.
+        self.follow(date, Duration::ZERO);
         let now = Due::at(date);
         // Only a wrong date gets so far ahead.
         if self.given_to > now.rounds_later(ROUNDS_AHEAD_MAX + 1) {
@@ -195,7 +197,7 @@ mod tests {
     fn b5006_a_backlog_is_given_latest_round_first_and_leaves_new_blocks_the_rest() {
         let (mut bookmark, now) = (Bookmark::default(), Due::at(DATE));
         bookmark.plan(DATE);
-        assert_eq!(bookmark.given_to, now);
+        assert_eq!((bookmark.given_to, bookmark.steady_date), (now, DATE));
         for rounds in 0..ROUNDS_KEPT {
             let end = now.rounds_earlier(rounds);
             assert!(!bookmark.has_passed(end.last_for(7)));

@@ -53,7 +53,7 @@ impl Lead {
         self.ahead_until.rotate_right(1);
         self.ahead_until[0] = date + ROUNDS_KEPT * ROUND;
         if self.applied_to(date) < goal {
-            self.reached = round_up_to_a_day(goal);
+            self.reached = round_up_to_a_day(goal).min(furthest(date));
         }
         self.applied_to(date) >= goal
     }
