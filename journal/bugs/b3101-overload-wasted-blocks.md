@@ -34,6 +34,15 @@ The last three rows include [B2063](b2063-full-middles.md)'s fix, which takes a 
 **Cost.** In a crowd, any read may wait 2 s at its courier, even one whose blocks are popular and cached. A large fetch with one slow courier may end up to a block's time later. The limit has not been measured on a large fleet or on real processes.
 
 **What is left.** Tails' ends still lose blocks. And where middles are nine tenths full, a leg whose courier has no room gives up its middle for a spare, if the roster calls the spare's middle roomy. Full middles then refuse one spare after another.
-In 48 runs of the tests' set-up, the longest time on one circuit was 7.5 s, where the set-up allows 10. One run of the tests is reported to have passed that, and we could not repeat it. A leg should keep its place until the spare has one.
+In 48 runs of the tests' set-up, the longest time on one circuit was 7.5 s, where the set-up allows 10. One run of the tests is reported to have passed that, and we could not repeat it.
+
+A leg cannot keep its place until the spare has one, since a link may run only two. We tried having a steady leg always stay, and ask another courier. Middles then refused nothing, but each refusal cost a beat. With 36 idle readers for 90 s, on four seeds:
+
+| A leg that a courier refuses | Middles' refusals | Seconds on one circuit, of 3,240 |
+|---|---|---|
+| **Gives way to a spare, as now** | 22 to 34 | **0 to 24** |
+| Stays | 0 | 108 to 134 |
+
+So it was not kept. `known_bug_b3101_…` shows what is left.
 
 **Tests.** `overload_does_not_feed_itself…` and `b590_…`, both unchanged.

@@ -169,6 +169,17 @@ fn restarts_cost_repair_nothing_and_a_disk_that_cannot_be_written_leaves_the_ste
     assert!((STEADY * 9 / 10..=INCOME).contains(&(sent / HOUR as u64)), "{sent}");
 }
 
+/// Calls may have spent the rest already, and would then wait for the links' debt.
+#[test]
+fn b5022_links_burst_only_on_what_the_count_of_packets_holds_back() {
+    let mut holder = Holder::start(Levels::default());
+    holder.run(300, Greed::default());
+    let held_back = holder.purses.held_back();
+    let sent = holder.run(HOUR, Greed { links: true, ..Greed::default() });
+    let burst = sent - HOUR as u64 * limits().lane_budget(House::Middle).unwrap();
+    assert!((held_back * 9 / 10..=held_back).contains(&burst), "{burst} of {held_back}");
+}
+
 /// `scripts/bill.py` writes these bytes too.
 #[test]
 fn the_file_of_this_version_opens() {

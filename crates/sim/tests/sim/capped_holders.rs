@@ -214,3 +214,21 @@ fn known_bug_b42_readers_keep_their_lanes_on_ports_with_little_to_spare() {
     assert!(port <= 1.0, "{port}");
     assert!(shares[0] >= 0.9, "B42: a reader got {:.2} of its lane", shares[0]);
 }
+
+/// The roster calls these middles roomy, and they are nine tenths full.
+#[test]
+#[should_panic(expected = "B3101:")]
+fn known_bug_b3101_a_full_courier_costs_no_reader_a_circuit() {
+    let mut short = 0;
+    for seed in 1..=4 {
+        World::run(seed, async |world| {
+            let (cluster, _) = capped(&world, 400_000, &[]).await;
+            let readers = readers(&cluster, 36).await;
+            for _ in 0..900 {
+                sleep(SECOND / 10).await;
+                short += readers.iter().filter(|it| it.carrier().status().circuits < 2).count();
+            }
+        });
+    }
+    assert!(short == 0, "B3101: readers had one circuit for {} s in all", short / 10);
+}

@@ -29,7 +29,7 @@ struct BareVisit {
 
 impl BareVisit {
     async fn open(world: &World, guard: &SimServer) -> Self {
-        let (lane, link) = ask(&world.machine(None).host(), guard, Lane::Sprint).await.unwrap();
+        let (lane, link) = ask(&world.machine(None).host(), guard, Lane::Sprint, 0).await.unwrap();
         assert_eq!(lane, Lane::Sprint);
         Self { link, main: Deframer::new(1 << 16), bulk: Deframer::new(HANDSHAKE_BYTES_MAX) }
     }
@@ -78,9 +78,14 @@ impl BareVisit {
 }
 
 /// A visit's link, and the step that it is granted.
-async fn ask(host: &Host, guard: &SimServer, lane: Lane) -> Option<(Lane, Box<dyn Stream>)> {
+async fn ask(
+    host: &Host,
+    guard: &SimServer,
+    lane: Lane,
+    age: u8,
+) -> Option<(Lane, Box<dyn Stream>)> {
     let mut link = host.dial(&guard.machine.contact(), Purpose::ClientLink).await.ok()?;
-    let request = Request { age: 0, wants_brief: true, ushers: Vec::new() };
+    let request = Request { age, wants_brief: true, ushers: Vec::new() };
     let welcome = entry::visit(&mut *link, lane, &request).await.ok()?;
     Some((welcome.lane, link))
 }
@@ -158,26 +163,38 @@ fn b5021_a_silent_leg_ends_when_its_usher_or_middle_takes_the_loan_back() {
     }
 }
 
-#[test]
-fn b5261_links_that_open_again_and_again_take_no_guard_past_its_bandwidth() {
+/// What a guard sends each second, while each of so many `links` is opened anew for every `life`.
+fn rate_with_new_links(links: u32, (lane, age): (Lane, u8), life: Duration) -> u64 {
     World::run(4, async |world| {
         let (_cluster, [guard, ..]) = relays(&world).await;
         let stranger = world.machine(None).host();
         let open_for_ever = async |place: u32| {
-            sleep(seconds(0.015) * place).await;
+            sleep(life * place / links).await;
             loop {
-                let over = sleep(seconds(4.0));
-                if let Some((_, mut link)) = ask(&stranger, &guard, Lane::Amble).await {
-                    let _ = timeout(seconds(4.0), copy(&mut link, &mut sink())).await;
+                let over = sleep(life);
+                if let Some((_, mut link)) = ask(&stranger, &guard, lane, age).await {
+                    let _ = timeout(life, copy(&mut link, &mut sink())).await;
                 }
                 over.await;
             }
         };
         let from = guard.machine.id();
         let sent = world.record(move |packet| packet.from == from);
-        let _ = timeout(seconds(20.0), join_all((0..270).map(open_for_ever))).await;
+        let _ = timeout(seconds(20.0), join_all((0..links).map(open_for_ever))).await;
         let late = sent.take().into_iter().filter(|it| it.at + seconds(10.0) > world.elapsed());
-        let rate = late.map(|it| it.bytes.len() as u64).sum::<u64>() / 10;
-        assert!((BANDWIDTH / 2..BANDWIDTH).contains(&rate), "{rate}");
-    });
+        late.map(|it| it.bytes.len() as u64).sum::<u64>() / 10
+    })
+}
+
+#[test]
+fn b5261_links_that_open_again_and_again_take_no_guard_past_its_bandwidth() {
+    let rate = rate_with_new_links(270, (Lane::Amble, 0), seconds(4.0));
+    assert!((BANDWIDTH / 2..BANDWIDTH).contains(&rate), "{rate}");
+}
+
+#[test]
+#[should_panic(expected = "B5262:")]
+fn known_bug_b5262_nor_do_links_that_end_after_their_first_batch() {
+    let rate = rate_with_new_links(30, (Lane::Sprint, 1), seconds(0.001));
+    assert!(rate < BANDWIDTH, "B5262: it sends {rate} bytes a second");
 }
