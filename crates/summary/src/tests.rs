@@ -158,7 +158,7 @@ fn b3003_covered_text_comes_first_with_the_next_step() {
         assert!(lines[3].contains("applies redactions"), "{text}");
     }
     assert!(
-        warning.ends_with("examined for covered text (1 file):\n  leak/torn.pdf\n"),
+        warning.ends_with("covered text or positions (1 file):\n  leak/torn.pdf\n"),
         "{warning}"
     );
     let first = &serde_json::from_slice::<Value>(&json).unwrap()["kinds"][0];
