@@ -10,6 +10,7 @@ use std::{
     pin::pin,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use futures::{
@@ -56,8 +57,8 @@ pub struct Driver {
     early: EarlyConnection,
     /// For hanging up any one of `steady_links`, which also has a scout's.
     handles: Vec<(LinkId, AbortHandle)>,
-    /// That of the roster that the list of guards was made from.
-    generation: u64,
+    /// The generation of the roster that the guards were chosen by, and when it was signed.
+    roster_seen: (u64, Duration),
     woke_at: Instant,
     /// What the rest of the client was last told.
     report: Report,
@@ -82,7 +83,7 @@ impl Driver {
             booking_scouts: None,
             early: EarlyConnection::default(),
             handles: Vec::new(),
-            generation: 0,
+            roster_seen: Default::default(),
             woke_at: shared.woke_at(),
             shared,
         };
@@ -136,7 +137,7 @@ impl Driver {
                     return;
                 }
             }
-            if self.generation != self.shared.directory.generation() {
+            if self.roster_seen != self.roster_now() {
                 self.renew_guards(&self.board.ask(Control::guard_ids));
             }
             self.tell(Event::Review);
@@ -229,10 +230,15 @@ impl Driver {
         }
     }
 
+    /// New signatures on the same servers change no generation, but make the roster fresh.
+    fn roster_now(&self) -> (u64, Duration) {
+        (self.shared.directory.generation(), self.shared.directory.signed_at())
+    }
+
     /// Makes the list of guards from `old` and the present roster.
     fn renew_guards(&mut self, old: &[ServerId]) {
         let Shared { secret, lane, bridged, by_web, directory, .. } = &*self.shared;
-        self.generation = directory.generation();
+        self.roster_seen = self.roster_now();
         let roster = directory.current();
         let can_reach = |id: &_| !by_web || directory.web_address(id).is_some();
         let guards = if bridged.is_empty() {

@@ -72,6 +72,21 @@ fn a_slides_highlights_and_fills_are_found() {
     }
 }
 
+#[test]
+#[should_panic(expected = "B5033:")]
+fn known_bug_b5033_black_text_in_a_black_cell_of_a_slide_is_found() {
+    let black = "<a:solidFill><a:srgbClr val='000000'/></a:solidFill>";
+    let slide = format!(
+        "<a:tbl><a:tr><a:tc><a:txBody><a:p><a:r><a:rPr>{black}</a:rPr><a:t>Orlov</a:t></a:r></a:p>\
+         </a:txBody><a:tcPr>{black}</a:tcPr></a:tc></a:tr></a:tbl>"
+    );
+    assert_eq!(
+        covered(&docx("ppt/slides/slide1.xml", slide.as_bytes())),
+        ["Orlov"],
+        "B5033: missed"
+    );
+}
+
 fn sample(name: &str) -> Vec<u8> {
     let folder = env!("CARGO_MANIFEST_DIR");
     std::fs::read(format!("{folder}/tests/check/saved/{name}")).unwrap()

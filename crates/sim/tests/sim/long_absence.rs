@@ -112,3 +112,31 @@ fn b3521_it_dials_each_of_the_others_once_a_day_however_often_it_starts() {
         assert_eq!(rounds, [8, 0, 8]);
     });
 }
+
+#[test]
+fn b5038_new_signatures_on_the_same_servers_make_an_old_roster_recent() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 36, seed_stripes: 0, slots: 4, ..ClusterSpec::default() };
+        let (cluster, machine) = (Cluster::start(&world, plan), world.machine(None));
+        let servers = cluster.servers.iter().map(|it| &it.machine);
+        let all = servers.chain(cluster.stewards.iter().map(|it| &it.machine)).chain([&machine]);
+        all.for_each(|it| it.jump_clock(2 * 24 * 3600));
+        // The stewards sign anew when a server goes, and when it is back.
+        cluster.servers[1].kill();
+        sleep(2 * MINUTE).await;
+        cluster.servers[1].restart();
+        sleep(2 * MINUTE).await;
+
+        let me = machine.id();
+        let client = cluster.visitor(machine, Lane::Reader, None, SECRET);
+        sleep(MINUTE).await;
+        let own = client.carrier().guards();
+        let (own, others): (Vec<_>, Vec<_>) =
+            cluster.house(House::Guard).partition(|it| own.contains(&it.id()));
+        own.iter().for_each(|it| it.kill());
+        let sent = world.record(move |it| it.from == me);
+        sleep(2 * MINUTE).await;
+        let reached = BTreeSet::from_iter(sent.take().iter().map(|it| it.to));
+        assert_eq!(others.iter().filter(|it| reached.contains(&it.machine.id())).count(), 0);
+    });
+}

@@ -53,3 +53,22 @@ fn b1114_pocket_starts_on_64_kbits() {
 fn b1117_pocket_opens_its_warm_links_on_64_kbits() {
     fetches_while_links_open(true);
 }
+
+#[test]
+#[should_panic(expected = "B5060:")]
+fn known_bug_b5060_a_line_that_is_bad_for_every_guard_changes_none() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 24, ..ClusterSpec::default() });
+        let client = cluster.client(Lane::Reader).await;
+        sleep(30 * SECOND).await;
+        let me = client.machine.id();
+        let _far = world.tap(move |packet| {
+            if packet.from == me || packet.to == me {
+                packet.delay = SECOND * 7 / 4;
+            }
+        });
+        sleep(240 * SECOND).await;
+        let changes = client.carrier().guard_changes();
+        assert!(changes == GuardChanges::default(), "B5060: {changes:?}");
+    });
+}

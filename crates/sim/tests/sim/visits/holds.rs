@@ -197,3 +197,18 @@ fn b5053_a_publish_goes_on_when_a_hold_falls_back() {
         });
     });
 }
+
+#[test]
+#[should_panic(expected = "B5063:")]
+fn known_bug_b5063_no_visit_begins_during_a_hold() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        sleep(until_mark(&cluster) + MARK - seconds(20.0)).await;
+        let client = visit(&cluster, Lane::Reader).await;
+        client.carrier().hold_field(Span::Hour).await.unwrap();
+        until_lane(&client, Lane::Field).await;
+        skip(&cluster, &client, 3 * cluster.plan.grace);
+        sleep(seconds(20.0)).await;
+        assert!(step(&client).is_none(), "B5063: {:?}", step(&client));
+    });
+}

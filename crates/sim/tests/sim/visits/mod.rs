@@ -1,5 +1,6 @@
 //! A client's first minutes: how fast they are, and who gets them.
 
+mod busy_clients;
 mod granting;
 mod greedy_legs;
 mod holders;
