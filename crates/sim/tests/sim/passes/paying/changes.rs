@@ -67,3 +67,28 @@ fn a_publish_whose_credit_has_gone_since_its_quote_pays_nothing() {
         assert_eq!(reporter.home.unspent(), 8 - 2);
     });
 }
+
+#[test]
+#[should_panic(expected = "B5341:")]
+fn known_bug_b5341_a_checkpoint_from_a_backup_does_not_resume_what_was_redacted_since() {
+    World::run(3, async |world| {
+        let cluster = patient(&world, 12);
+        let reporter = Reporter::new(&cluster, 64).await;
+        let first = world.random_bytes(12 * STRIPE);
+        let ticket = draft(&first).ticket.unwrap();
+        let backup = async {
+            while reporter.home.unspent() == 64 {
+                sleep(SECOND / 10).await;
+            }
+            reporter.checkpoints.load(&ticket).unwrap()
+        };
+        let ((), backup) = tokio::join!(reporter.upload_only(&cluster, &first), backup);
+        reporter.checkpoints.remove(&ticket);
+        reporter.checkpoints.append(&ticket, &backup).unwrap();
+
+        let mut content = first.to_vec();
+        content[12 * STRIPE - 1] ^= 1;
+        let reuse = revised(&reporter, &first, "file", &content).reuse;
+        assert!(reuse == Reuse::Nothing, "B5341: it goes on with the old salt");
+    });
+}
