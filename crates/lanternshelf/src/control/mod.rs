@@ -25,7 +25,7 @@ pub use self::connection::{Connection, Outage, UNEXPECTED, Uploader, status, sto
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 /// Room for a network file of many thousand servers.
 pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
 pub const OTHER_SETTINGS: &str =

@@ -24,7 +24,7 @@ pub(super) trait StackOf: FnMut(&[u8]) -> Option<Stack> {}
 impl<F: FnMut(&[u8]) -> Option<Stack>> StackOf for F {}
 
 pub(super) struct LoadCounts {
-    all: usize,
+    pub(super) all: usize,
     /// The first so many have nothing of a folder's index or list.
     pub(super) of_files_alone: usize,
 }

@@ -58,7 +58,9 @@ impl Rehearsal {
         // show that the files are the same.
         let are_files_alike = stale.iter().all(|(sent, _)| sent.names_its_source())
             || found_in_a_row >= counts.of_files_alone;
-        if found.is_empty() || !are_files_alike {
+        // Once a key may be out, only the very same loads share its salt.
+        let is_another = records.was_saved() && found_in_a_row < counts.all;
+        if found.is_empty() || !are_files_alike || is_another {
             return Reuse::Nothing;
         }
         Reuse::AllBut(stale.iter().filter(|(_, is_paid)| *is_paid).count() as u32)

@@ -84,7 +84,7 @@ impl Likeness {
         let loads = || sent.iter().map(|(it, _)| it);
         let paid_ends = sent.iter().filter(|(it, is_paid)| *is_paid && it.place != Place::Body);
         let bytes_sent = loads().map(|it| it.content.0).max();
-        let may_differ = kind == Kind::Folder && !records.has_v1_layout() && !records.was_saved();
+        let may_differ = kind == Kind::Folder && !records.has_v1_layout();
         let source = Comparison::with(loads().filter_map(|it| it.source));
         Self {
             content: Comparison::with(loads().map(|it| it.content)),

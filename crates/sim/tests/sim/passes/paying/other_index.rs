@@ -83,6 +83,10 @@ fn b5051_a_folder_with_another_index_pays_only_for_the_loads_that_hold_it() {
             let second = tree("film", &file, 2);
             let (key, due, paid) = pay(&reporter, folder_draft(&reporter, &second), &second).await;
             assert_eq!((due, paid), (1, 1));
+            // B5420: its key may never have reached the reporter.
+            let again = pay(&reporter, folder_draft(&reporter, &second), &second).await;
+            assert_eq!(again, (key.clone(), 0, 0));
+            assert_eq!(folder_draft(&reporter, &tree("film", &file, 3)).reuse, Reuse::Nothing);
             let folder =
                 Folder::open(&reporter.home.client.open(&key).await.unwrap()).await.unwrap();
             let index = folder.index().unwrap().read_many(&[0..1, 2999..3000]).await;
