@@ -25,7 +25,6 @@ use shelf_net::{
 use shelf_server::{
     holder::calls::{Confirm, Get, MimicGet},
     repair::calls::Pull,
-    spares::calls::Shelter,
 };
 use shelf_store::Disk;
 use tokio::time::sleep;
@@ -161,9 +160,8 @@ impl Bug {
                     if is_call::<Confirm>(packet) && !is_timed {
                         slow_from = slow_from.min(packet.at + Duration::from_secs(3));
                     }
-                    // A spare copy can reach a courier's own holder with no read.
-                    let brings_block = is_call::<Get>(packet) || is_call::<Shelter>(packet);
-                    if brings_block && packet.at >= slow_from {
+                    // A read may share its packet with an earlier call.
+                    if packet.calls::<Get>().count() > 0 && packet.at >= slow_from {
                         packet.delay = Duration::from_secs(70);
                     }
                 }));
