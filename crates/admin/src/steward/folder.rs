@@ -63,6 +63,7 @@ struct Stored {
     days: Vec<FleetUsage>,
     silent_since: Vec<(ServerId, u64)>,
     moving_since: Vec<(ServerId, u64)>,
+    moving_to: Vec<(ServerId, SocketAddr)>,
     /// Format version 1 had the queue here.
     #[serde(skip_serializing)]
     queue: OldQueue,
@@ -205,19 +206,21 @@ impl Folder {
 
     /// The fleet's daily totals, and some dates. Damage stops nothing.
     pub fn records(&self) -> Records {
-        let Stored { days, silent_since, moving_since, .. } = self.stored();
+        let Stored { days, silent_since, moving_since, moving_to, .. } = self.stored();
         Records {
             days,
             silent_since: silent_since.into_iter().collect(),
             moving_since: moving_since.into_iter().collect(),
+            moving_to: moving_to.into_iter().collect(),
         }
     }
 
     pub fn save_records(&self, records: &Records) -> Result<()> {
-        let Records { days, silent_since, moving_since } = records.clone();
+        let Records { days, silent_since, moving_since, moving_to } = records.clone();
         let (silent_since, moving_since) =
             (Vec::from_iter(silent_since), Vec::from_iter(moving_since));
-        let records = Stored { days, silent_since, moving_since, ..Stored::default() };
+        let moving_to = Vec::from_iter(moving_to);
+        let records = Stored { days, silent_since, moving_since, moving_to, ..Stored::default() };
         files::write_secret(
             &self.0.join(RECORDS),
             serde_json::to_vec(&Saved { version: RECORDS_VERSION, records })?,

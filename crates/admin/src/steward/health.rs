@@ -1,6 +1,6 @@
 //! Whether every steward runs and can serve every reporter. One that cannot marks their tokens.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use anyhow::Result;
 use shelf_net::{
@@ -10,10 +10,13 @@ use shelf_net::{
 };
 use shelf_server::{
     mint::AskBundles,
-    steward::{AmISilent, AskFitness, AskMemory, Fitness, Memory},
+    steward::{AmISilent, AskDate, AskFitness, AskMemory, Fitness, Memory},
 };
 
 use super::remote::Remote;
+
+/// A day could stop its tokens. This leaves time to mend a clock that drifts.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(3600);
 
 /// What is wrong with one steward.
 #[derive(Clone, Copy)]
@@ -31,6 +34,8 @@ pub enum Trouble {
     LacksDraws,
     /// It is pledged to a change of stewards that is not finished.
     Pledged,
+    /// Most stewards that answer have another date.
+    WrongDate,
 }
 
 /// Asks every steward, this one included.
@@ -62,7 +67,19 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
         _ => Some(Trouble::CatchingUp),
     };
     let troubles = stewards.iter().filter_map(|it| Some((it.id, trouble(&it.id)?)));
-    Ok(troubles.chain(own_trouble(remote, &up)?).collect())
+    let dates = remote.call_stewards(&up, &AskDate)?.into_iter();
+    let dates = Vec::from_iter(dates.filter_map(|(id, date)| Some((id, date.ok()?))));
+    // Such a steward may seem to have other troubles too, and this is their cause.
+    let misdated = misdated(&dates).map(|id| (id, Trouble::WrongDate));
+    Ok(troubles.chain(misdated).chain(own_trouble(remote, &up)?).collect())
+}
+
+/// Those whose date is not that of most.
+fn misdated<T: Copy>(dates: &[(T, Duration)]) -> impl Iterator<Item = T> {
+    let agreeing = |date: Duration| {
+        dates.iter().filter(|other| other.1.abs_diff(date) <= CLOCK_ERROR_MAX).count()
+    };
+    dates.iter().filter(move |it| 2 * agreeing(it.1) <= dates.len()).map(|it| it.0)
 }
 
 /// Some routers refuse tries from inside, and another steward's word may be a moment old. So it
@@ -114,10 +131,29 @@ impl Trouble {
                  that is finished. A majority of the present stewards must back it, and a majority \
                  of the next must run. Restore one that is lost from its backup"
             ),
+            Self::WrongDate => format!(
+                "Steward {id:?} has a clock that is over an hour from another's. A steward with a \
+                 wrong date may sign no tokens. Check the date on its machine"
+            ),
             Self::Suspended => format!(
                 "Steward {id:?} has lost its record of this period's tokens, and signs none until it \
                  has copied the others' or the period ends. Check that the other stewards run"
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn b5340_a_steward_whose_date_is_not_that_of_most_is_named() {
+        let named = |minutes: &[u64]| {
+            let dates = minutes.iter().map(|it| Duration::from_secs(60 * it)).enumerate();
+            Vec::from_iter(misdated(&Vec::from_iter(dates)))
+        };
+        assert!(named(&[100]).is_empty() && named(&[100, 110, 130]).is_empty());
+        assert_eq!([named(&[100, 9000, 101]), named(&[100, 9000])], [vec![1], vec![0, 1]]);
     }
 }

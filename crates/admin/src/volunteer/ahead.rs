@@ -1,4 +1,4 @@
-//! An address or capacity that was asked for before `server.toml` has it.
+//! An address or capacity that was asked for before `server.toml` has it, or a zone before the roster has.
 //!
 //! It stays in every later request, until that setting is edited or another value is asked for.
 
@@ -6,6 +6,7 @@ use std::{fs, net::SocketAddr};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use shelf_net::roster::Zone;
 use shelf_runtime::files;
 
 use super::{Folder, Settings, amounts::exact_size};
@@ -18,6 +19,8 @@ const VERSION: u32 = 1;
 pub struct Ahead {
     address: Option<(SocketAddr, SocketAddr)>,
     capacity: Option<(Option<u64>, u64)>,
+    /// As the stewards listed it then, and as it was asked for.
+    zone: Option<(Zone, Zone)>,
 }
 
 impl Ahead {
@@ -37,7 +40,21 @@ impl Ahead {
             capacity: capacity
                 .map(|it| (settings.capacity, it))
                 .filter(|(old, new)| *old != Some(*new)),
+            zone: last.zone,
         }
+    }
+
+    /// The zone to ask for in place of the `listed` one: that `asked` for now, or else earlier,
+    /// unless the stewards have changed the zone since. It is saved.
+    pub fn zone(folder: &Folder, listed: Zone, asked: Option<Zone>) -> Result<Option<Zone>> {
+        let last = Self::read(folder);
+        let wanted = asked.or(last.zone.filter(|it| it.0 == listed).map(|it| it.1));
+        let zone = wanted.filter(|it| *it != listed).map(|it| (listed, it));
+        Self { zone, ..last }.save(folder)?;
+        if let Some((old, new)) = zone {
+            eprintln!("Asking for the zone {new}. To withdraw that, give --zone {old}.");
+        }
+        Ok(wanted)
     }
 
     pub fn apply_to(&self, settings: &mut Settings) {

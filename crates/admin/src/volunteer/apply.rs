@@ -80,7 +80,9 @@ pub fn note_request(
 ) -> Result<Request> {
     let Outsider { settings, directory, host, id, .. } = outsider;
     let (network, last) = (directory.network(), last_request(folder));
-    let has_zone = directory.current().admitted(id).is_some_and(|it| it.zone.is_some());
+    let table = directory.table();
+    let listed_zone = table.listing(id).and_then(|it| it.member.zone);
+    let zone = listed_zone.map_or(Ok(zone), |listed| Ahead::zone(folder, listed, zone))?;
     let mut request = Request {
         serial: last
             .as_ref()
@@ -94,12 +96,12 @@ pub fn note_request(
         web_address: settings.web_address()?.map(|it| it.to_string()),
         port: settings.offered_port(),
     };
-    let table = directory.table();
     let is_listed =
         |it: &Request| table.listing(id).is_some_and(|now| it.is_granted(&network, now));
     let withdraws = is_correction && is_listed(&request);
     // Once the stewards have given a zone, only --zone asks for another.
-    request.zone = zone.or(last.and_then(|it| it.zone).filter(|_| !has_zone && !withdraws));
+    request.zone =
+        zone.or(last.and_then(|it| it.zone).filter(|_| listed_zone.is_none() && !withdraws));
     ensure!(
         request.web_address.as_ref().is_none_or(|it| network.may_list(it)),
         "web_address must begin with https://, name a public site, and have at most {} characters",

@@ -52,7 +52,7 @@ fn describe(folder: &Folder, settings: &Settings, path: &Path) -> &'static str {
         (Path::new(SAVINGS), "Roughly how much of the plan is saved. It does not follow reads."),
         (Path::new(RETIRING), "Says that the server is retiring."),
         (Path::new(REQUEST), "What you last asked the stewards to list."),
-        (Path::new(AHEAD), "Which settings you have applied for, and not changed yet."),
+        (Path::new(AHEAD), "Which changes you have applied for, and are not made yet."),
         (Path::new("pid"), "The server's process number."),
         (Path::new("lock"), "Empty."),
     ];

@@ -68,3 +68,17 @@ fn b2221_a_first_zone_waits_beside_another_change_and_can_be_withdrawn() {
     assert!(queue_after("--capacity 32MiB").contains("typo"));
     assert!(!queue_after("--capacity 16MiB").contains("typo"));
 }
+
+#[test]
+fn b5343_a_change_of_zone_waits_through_later_applications_until_it_is_withdrawn() {
+    let net = Net::up("--servers 12 --capacity 16MiB --zones 4");
+    let queue_after = |words: &str| {
+        program(words).flag("--dir", net.server(1)).ok();
+        program("steward queue").flag("--dir", net.dir().join("stewards/0")).ok()
+    };
+    for flags in [" --zone ovh", " --capacity 32MiB", ""] {
+        assert!(queue_after(&format!("server apply{flags}")).contains("zone1 to ovh"), "{flags}");
+    }
+    assert!(!queue_after("server apply --zone zone1").contains("ovh"));
+    assert!(!queue_after("server apply").contains("ovh"));
+}

@@ -242,7 +242,18 @@ impl<'a> Ballot<'a> {
     /// A vote for what is decided already takes back any other.
     fn vote(&mut self, fact: Fact, reason: Reason) -> Result<(), OrderError> {
         let (subject, decided) = (fact.subject(), self.table.get(&fact.subject()));
-        if decided.map_or(fact == Fact::FrontPage(None), |it| it.fact == fact) {
+        let is_decided = decided.map_or(fact == Fact::FrontPage(None), |it| it.fact == fact);
+        // A volunteer's request builds on what is listed, and must not undo our person's own change.
+        let is_own_change = |(row, why): &(Row, Reason)| {
+            *why == Reason::Ordered && row.fact.listing().is_some() && row.fact != fact
+        };
+        if reason == Reason::Requested
+            && decided.is_some_and(|it| it.fact.listing().is_some())
+            && self.own.get(&subject).is_some_and(is_own_change)
+        {
+            return is_decided.then_some(()).ok_or(OrderError::OwnVoteWaits);
+        }
+        if is_decided {
             self.withdraw(subject);
             return Ok(());
         }

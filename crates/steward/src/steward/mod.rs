@@ -75,7 +75,7 @@ pub use self::{
         ALLOWANCE_BYTES_MAX, ListGrants, SetGrants, StopPass, StopState, grant_of_bytes, stop_key,
     },
     orders::{Inquiry, Order, OrderError, Orders, Report},
-    oversight::{AmISilent, AskFitness, Fitness, ListVersions},
+    oversight::{AmISilent, AskDate, AskFitness, Fitness, ListVersions},
     survey::{HolderAnswer, SurveyHolders, Surveyed},
     unpaid::Unpaid,
     withdrawal::{AskOutlook, Outlook},
@@ -96,6 +96,8 @@ pub struct Records {
     pub silent_since: BTreeMap<ServerId, u64>,
     /// When we first saw each move that is approved.
     pub moving_since: BTreeMap<ServerId, u64>,
+    /// The address that each of those dates is for.
+    pub moving_to: BTreeMap<ServerId, SocketAddr>,
 }
 
 /// What a steward starts from.

@@ -78,12 +78,18 @@ impl Shared {
             *dates =
                 ids.map(|id| (id, dates.get(&id).map_or(today, |it| today.min(*it)))).collect();
         };
-        let noted = self.edit_records(|Records { silent_since, moving_since, .. }| {
-            note(silent_since, &|it| {
-                own.is_silent(&it.member.id()) && !own.is_waiting(&it.member.id())
+        let noted =
+            self.edit_records(|Records { silent_since, moving_since, moving_to, .. }| {
+                note(silent_since, &|it| {
+                    own.is_silent(&it.member.id()) && !own.is_waiting(&it.member.id())
+                });
+                let moves = table.listings().filter_map(|it| Some((it.member.id(), it.moving_to?)));
+                let before = std::mem::replace(moving_to, moves.collect());
+                // Another address has a month of its own.
+                moving_since
+                    .retain(|id, _| before.get(id).is_none_or(|it| moving_to.get(id) == Some(it)));
+                note(moving_since, &|it| it.moving_to.is_some());
             });
-            note(moving_since, &|it| it.moving_to.is_some());
-        });
         let (records, probes, detector) =
             (noted.await.map(|()| self.records.lock()), self.probes.lock(), self.detector.lock());
         // Our own clock alone must not be able to end anything.

@@ -97,6 +97,11 @@ pub enum OrderError {
     TooManyPasses,
     #[error("an allowance is between 512 KiB and 32 GiB. Give its unit, as in 256MiB")]
     Allowance,
+    #[error(
+        "this steward has a vote on that server that waits, and this would replace it. Have the \
+         others second it first, or take it back"
+    )]
+    OwnVoteWaits,
 }
 
 /// Asks how the steward is doing.

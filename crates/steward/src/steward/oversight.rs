@@ -31,6 +31,15 @@ impl Call for AmISilent {
     type Reply = bool;
 }
 
+/// Asks a steward for the time since 1970 by its clock.
+#[derive(Serialize, Deserialize)]
+pub struct AskDate;
+
+impl Call for AskDate {
+    const KIND: u8 = 185;
+    type Reply = Duration;
+}
+
 /// What could not be saved is fetched and tried again within this time.
 const FAILURE_MEMORY: Duration = Duration::from_secs(5);
 
@@ -85,6 +94,8 @@ impl Shared {
                 Some(shared.fitness().await)
             }
         });
+        let shared = self.clone();
+        router.route::<AskDate>(move |_, AskDate| ready(shared.host.unix_time()));
         let shared = self.clone();
         router.route::<AmISilent>(move |peer, AmISilent| {
             ready(shared.probes.lock().is_silent(&peer))

@@ -9,6 +9,7 @@ use shelf_net::{
     identity::{Contact, ServerId},
     roster::{House, Roster, Tag},
     rpc::{CallError, Peers},
+    token::Period,
 };
 use shelf_node::{
     calls::repair::{MISSING_REPEATED, Missing},
@@ -20,7 +21,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-use super::Shared;
+use super::{AskDate, Shared};
 
 /// A steward makes about a hundred probes a second.
 const BEAT_PER_SERVER: Duration = Duration::from_millis(10);
@@ -31,6 +32,8 @@ const BEAT_MAX: Duration = Duration::from_secs(30);
 const GAP_MIN: Duration = Duration::from_millis(100);
 /// News goes to about a thousand servers a second, and what comes meanwhile goes together.
 const NEWS_GAP_PER_SERVER: Duration = Duration::from_millis(1);
+/// How often a fellow steward is asked for its date.
+const DATE_GAP: Duration = Duration::from_secs(10);
 pub(super) const TELL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -49,6 +52,7 @@ struct Probe {
     told_at: Option<Instant>,
     /// Whether the last probe went unanswered.
     is_silent: bool,
+    /// When it last failed a probe, or was a steward with a date at which it signs no tokens.
     silent_at: Option<Instant>,
     began: Instant,
     /// What the peer ran when it last said.
@@ -154,6 +158,29 @@ impl Shared {
         *self.missing.lock() = Arc::new(Missing(holders.map(|id| Tag::of(&id)).collect()));
     }
 
+    /// A steward with a wrong date answers and signs nothing, so reporters must be excused from it
+    /// as from one that is down. `asked_at` is when `peer` was last asked.
+    async fn check_date(&self, peer: &Contact, asked_at: &mut Option<Instant>) {
+        let is_due = asked_at.is_none_or(|at| at.elapsed() >= DATE_GAP);
+        if !is_due
+            || self.directory.network().steward(&peer.id).is_none()
+            || !self.desk.has_grants()
+        {
+            return;
+        }
+        *asked_at = Some(Instant::now());
+        let Ok(theirs) = self.peers.call(peer, &AskDate, TELL_TIMEOUT).await else { return };
+        // It may have said anything.
+        let theirs = theirs.min(Period(u32::MAX).start());
+        let now = self.host.unix_time();
+        let drawn = [now, now + Period::DRAW_AHEAD].map(Period::at);
+        if !drawn.iter().all(|it| it.is_drawable_at(theirs))
+            && let Some(probe) = self.probes.lock().0.get_mut(&peer.id)
+        {
+            probe.silent_at = Some(Instant::now());
+        }
+    }
+
     /// `told` is what the peer last heard from us, and when.
     async fn tell_missing(&self, peer: &Contact, told: &mut (Arc<Missing>, Instant)) {
         let missing = self.missing.lock().clone();
@@ -176,7 +203,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
     let mut rng = shared.host.rng();
     let grace = shared.directory.network().grace;
     let mut told = (Arc::default(), Instant::now());
-    let mut losses_told = 0;
+    let (mut losses_told, mut date_asked_at) = (0, None);
     loop {
         let started = Instant::now();
         shared.detector.lock().asked(&contact.id, started);
@@ -220,6 +247,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
             shared.detector.lock().answered(&contact.id);
             shared.tell_missing(&contact, &mut told).await;
             shared.tell_losses(&contact, &mut losses_told).await;
+            shared.check_date(&contact, &mut date_asked_at).await;
         } else if is_unknown {
             shared.detector.lock().forgive(&contact.id);
         }

@@ -449,6 +449,24 @@ fn all_reporters_leave_out_a_stewards_signature_until_it_has_been_back_for_ten_m
     });
 }
 
+#[test]
+fn b5340_a_steward_with_a_wrong_date_is_absent_and_stops_no_publish() {
+    crate::in_parallel([40, -40], |days| {
+        World::run(6, async |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let (pass, cy) = (new_pass(&cluster, 8).await, &cluster.stewards[2]);
+            cy.machine.jump_clock(days * 24 * 3600);
+            sleep(30 * SECOND).await;
+            let roster = cluster.servers[0].directory().current();
+            let absent =
+                cluster.stewards.iter().map(|it| roster.is_absent(&it.machine.contact().id));
+            assert_eq!(Vec::from_iter(absent), [false, false, true]);
+            let home = Home::new(&cluster, &pass).await;
+            home.client.publish_bytes("memo", world.random_bytes(1000)).await.unwrap();
+        })
+    });
+}
+
 /// Everyone else finds the steward down, so only this reporter's tokens have its signature.
 #[test]
 fn a_steward_that_signs_for_one_reporter_alone_does_not_mark_them() {

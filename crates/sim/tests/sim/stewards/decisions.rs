@@ -266,6 +266,42 @@ fn a_second_address_is_backed_for_thirty_days() {
 }
 
 #[test]
+fn b5345_a_move_that_replaces_another_has_thirty_days_of_its_own() {
+    World::run(10, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (all, mut moved) = (Vec::from_iter(&cluster.stewards), cluster.servers[1].member);
+        moved.contact.address = NOWHERE;
+        for port in [7001, 7002] {
+            moved.contact.address.set_port(port);
+            decide(&all, Order::Approve(moved.into())).await;
+            all.iter().for_each(|it| it.machine.jump_clock(29 * 24 * 3600));
+            for steward in all.repeat(2) {
+                sign_with_wrong_date(steward, 0).await;
+            }
+            let listed = all[0].directory().table().listing(&moved.id()).cloned().unwrap();
+            assert_eq!(listed.moving_to, Some(moved.contact.address));
+        }
+    });
+}
+
+#[test]
+fn b5344_approving_a_volunteers_change_does_not_undo_the_stewards_own() {
+    World::run(11, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let listed = cluster.servers[1].member;
+        let merged = Member { operator: cluster.servers[4].member.operator, ..listed };
+        decide(&[ann], Order::Admit(merged)).await;
+        let faster = Member { bandwidth: 2 * listed.bandwidth, ..listed };
+        let refusal = try_order(ann, Order::Approve(faster.into())).await;
+        assert_eq!(refusal, Err(OrderError::OwnVoteWaits));
+        decide(&[ann], Order::Approve(listed.into())).await;
+        second(bo, ann).await;
+        assert_eq!(ann.directory().current().member(&listed.id()), Some(&merged));
+    });
+}
+
+#[test]
 fn a_copy_at_the_old_address_does_not_undo_a_move() {
     for approvals in [1, 2, 3] {
         World::run(11, async move |world| {
