@@ -246,6 +246,7 @@ def check(net: Network) -> None:
 
     for _ in range(RESTARTS_REPORTED):
         started = prometheus.start_time(server_metrics)
+        time.sleep(1)  # Start times are in whole seconds.
         server.kill()
         server.wait()
         server = keep_running(net, command.split(), root.user)
