@@ -77,8 +77,8 @@ fn b5343_a_change_of_zone_waits_through_later_applications_until_it_is_withdrawn
         program("steward queue").flag("--dir", net.dir().join("stewards/0")).ok()
     };
     for flags in [" --zone ovh", " --capacity 32MiB", ""] {
-        assert!(queue_after(&format!("server apply{flags}")).contains("zone1 to ovh"), "{flags}");
+        assert!(queue_after(&format!("server apply{flags}")).contains("zone0 to ovh"), "{flags}");
     }
-    assert!(!queue_after("server apply --zone zone1").contains("ovh"));
+    assert!(!queue_after("server apply --zone zone0").contains("ovh"));
     assert!(!queue_after("server apply").contains("ovh"));
 }

@@ -77,6 +77,8 @@ impl Standings {
         let Sight { roster, silent, .. } = sight;
         let mut surplus =
             roster.counted_in(house).len().saturating_sub(self.peak(house, sight, now));
+        // Those that wait are replacements too. They could not join while the dead hold up a step.
+        surplus += roster.waiting().len();
         let mut away = Vec::new();
         let mut replaceable = Vec::new();
         for (id, silence) in silent {

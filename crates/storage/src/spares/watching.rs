@@ -101,7 +101,7 @@ impl Spares {
     fn note_crossing(&self) {
         let (roster, date) = (self.node.directory.current(), self.date());
         let mut bookmark = self.bookmark.lock();
-        if roster.is_growing() {
+        if roster.is_growing() || !roster.waiting().is_empty() {
             bookmark.is_crossing |=
                 can_hide(&roster) && settled_holders(&roster) <= HOLDERS_TOO_FEW;
         } else if mem::take(&mut bookmark.is_crossing) {

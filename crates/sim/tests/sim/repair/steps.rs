@@ -165,3 +165,17 @@ fn newcomers_that_never_run_do_not_keep_the_others_out() {
         assert!(running.iter().all(|it| roster(&cluster).member(&it.id()).is_some()));
     });
 }
+
+#[test]
+fn b5401_founders_that_die_during_a_step_do_not_keep_the_others_out() {
+    World::run(4, async |world| {
+        let cluster = founded(&world, 48, 4).await;
+        grow_in_steps(&cluster).await;
+        admit_all(&cluster).await;
+        sleep(PROMPT).await;
+        assert_eq!(roster(&cluster).len(), FIRST_STEP);
+        [1, 2, 4].iter().for_each(|it| cluster.servers[*it].kill());
+        sleep(P4 / 2).await;
+        assert_eq!((roster(&cluster).len(), short_of_copies(&cluster)), (57, 0));
+    });
+}
