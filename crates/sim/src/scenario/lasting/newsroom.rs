@@ -127,6 +127,8 @@ impl Play<'_> {
         drop(home);
 
         let have_equal_notices = || {
+            // The holder may have written its notices again since the last look.
+            self.forget_notices_if_planted();
             self.look_at_notices();
             self.notices.borrow().check_latest(&self.holders())
         };
@@ -148,6 +150,10 @@ impl Play<'_> {
             let verdicts = self.notices.borrow_mut().look(holder, held);
             verdicts.into_iter().for_each(|(promise, it)| self.stage.judge(promise, it));
         }
+        self.forget_notices_if_planted();
+    }
+
+    fn forget_notices_if_planted(&self) {
         if self.has_bug(Bug::ForgetsNotices) {
             self.holders()[0].wipe_notices();
         }
