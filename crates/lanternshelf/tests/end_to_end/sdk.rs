@@ -12,13 +12,13 @@ use std::{
     time::Duration,
 };
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use shelf_sdk::{
     FeedSecret, FetchError, FileKey, Folder, Machine, Progress, Service, feeds::Post, home::Home,
     source::Source,
 };
 
-use crate::support::{Net, embedded, eventually, noise};
+use crate::support::{Net, embedded, eventually};
 
 #[tokio::test]
 async fn the_example_fetches_a_key_on_its_callers_runtime() {
@@ -66,6 +66,7 @@ fn b5327_an_app_that_reads_its_own_lock_still_has_its_home() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn b5328_an_app_spends_nothing_on_output_that_does_not_fit() {
     let net = Net::up("--servers 12 --capacity 94MiB");
     let (client, pass) = (net.newcomer("home"), net.fresh_path());
@@ -79,7 +80,8 @@ fn b5328_an_app_spends_nothing_on_output_that_does_not_fit() {
         };
         let left = || service.status().allowance.unwrap().balance.left();
         let before = left();
-        let slow = "for i in $(seq 12); do head -c 512K /dev/urandom; sleep 0.3; done";
+        // The pause leaves time to pay for the half that fits.
+        let slow = "head -c 3M /dev/urandom; sleep 20; head -c 3M /dev/urandom";
         assert!(publish(slow).await.is_err());
         assert_eq!(left(), before);
         let key = publish("echo text").await.unwrap();
@@ -123,27 +125,21 @@ fn b5332_a_step_neither_repeats_a_post_nor_corrects_one_entry_twice() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn b5324_paused_lists_leave_room_for_other_fetches() {
-    let net = Net::up("--servers 12");
+    let net = Net::shared();
     let client = net.publisher("--lane newsroom");
     client.write("leak/memo", "text");
-    for name in noise(66_000 * 60, 1).chunks(60) {
-        fs::write(client.at("leak").join(data_encoding::HEXLOWER.encode(name)), "").unwrap();
-    }
-    let key = FileKey::find(&client.run("publish --yes --no-index leak").ok()).unwrap();
+    let key = FileKey::find(&client.publish("leak")).unwrap();
     embedded(client.hand_over(), async |service| {
-        let lists = async {
-            let mut paused = Vec::new();
-            for _ in 0..16 {
-                let publication = service.client().open(&key).await.unwrap();
-                let mut list = Folder::open(&publication).await.unwrap().walk(b"");
-                list.try_next().await.unwrap();
-                paused.push(list);
-            }
-        };
+        let folder = Folder::open(&service.client().open(&key).await.unwrap()).await.unwrap();
+        // More than may run at once, and each is left with a read under way.
+        let mut lists = Vec::from_iter((0..300).map(|_| folder.walk(b"")));
+        for list in &mut lists {
+            let _ = tokio::task::unconstrained(list.try_next()).now_or_never();
+        }
         // The limit only ends a hung test.
-        tokio::time::timeout(Duration::from_secs(600), lists).await.unwrap();
+        let other = tokio::time::timeout(Duration::from_secs(120), service.client().open(&key));
+        other.await.unwrap().unwrap();
     });
 }
 
