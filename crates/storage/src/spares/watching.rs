@@ -69,8 +69,10 @@ impl Spares {
             }
 
             let (date, after) = (self.date(), self.bookmark.lock().clone());
-            if after.target(date) != before.target(date) || after.is_crossing != before.is_crossing
-            {
+            if after.is_crossing != before.is_crossing {
+                // A fleet that has just settled has no repair to wait for.
+                self.watching.news.notify_one();
+            } else if after.target(date) != before.target(date) {
                 *self.watching.changed_at.lock() = Some(Instant::now());
                 self.watching.news.notify_one();
             }
