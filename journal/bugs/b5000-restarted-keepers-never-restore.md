@@ -8,7 +8,7 @@
 
 - Each copy is looked at when its label is read, against the roster that the server started with. That one still lists holders that were revoked while it was down.
 - A copy that may be its block's last is *owed* until the block is known to have others. Failures are tried again, and an owed copy does not end. `Spares::duty` says so, and says "unknown" until all labels are read.
-- No roster shows wiped holders, or those that were revoked just before a restart. So before a copy ends, or gives way to another spare copy, its keeper asks the holders, and saves it if none has the block.
+- No roster shows wiped holders, or those that were revoked just before a restart ([B5404](b5404-revoked-and-then-restarted.md)). So before a copy ends, or gives way to another spare copy, its keeper asks the holders, and saves it if none has the block.
 
 **Secrecy.** The question shows the holders a keeper, but only of a copy that then goes. It is asked for every claim that ends, even if another claim keeps the copy. Otherwise a holder could give the block to all, and know the keepers by their silence (C5).
 

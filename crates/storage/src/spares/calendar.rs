@@ -26,11 +26,17 @@ pub struct Calendar {
     agreed: Mutex<Option<(Duration, Instant)>>,
     /// Draws the same holders each time, or liars would get a new chance at every question.
     sample: StdRng,
+    /// The middle one of their leads, when they were last asked.
+    usual_lead: Mutex<Option<Lead>>,
 }
 
 impl Calendar {
     pub fn new(sample: StdRng) -> Self {
-        Self { agreed: Mutex::default(), sample }
+        Self { agreed: Mutex::default(), sample, usual_lead: Mutex::default() }
+    }
+
+    pub fn usual_lead(&self) -> Option<Lead> {
+        *self.usual_lead.lock()
     }
 
     fn agreed_date(&self) -> Option<Duration> {
@@ -83,6 +89,9 @@ impl Spares {
         self.compare_age_with(
             median(replies.iter().flatten().map(|it| it.steady_date)).unwrap_or_default(),
         );
-        Some(replies.into_iter().flatten().map(|it| it.lead).collect())
+        let mut leads = Vec::from_iter(replies.into_iter().flatten().map(|it| it.lead));
+        leads.sort_by_key(|it| it.applied_to(date));
+        *self.calendar.usual_lead.lock() = median(0..leads.len()).map(|middle| leads[middle]);
+        Some(leads)
     }
 }

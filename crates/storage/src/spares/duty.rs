@@ -28,16 +28,13 @@ impl Spares {
         }
     }
 
-    fn orphans_owed(&self) -> Option<usize> {
-        // With no copies there is nothing to look at.
-        let had_none = self.keeping.had_copies.get() == Some(&false);
-        self.restoring.owed_len().or(had_none.then_some(0))
-    }
-
     /// Whether copies have been due for long, or will be once the fleet has settled.
     pub(super) fn is_behind(&self) -> bool {
         let (date, bookmark) = (self.date(), self.bookmark.lock());
-        let is_late = bookmark.given_to.date() + LAG_USUAL < bookmark.lead.applied_to(date);
+        // A round that only this holder runs ahead is owed to nobody, and keepers may refuse it.
+        let agreed = self.calendar.usual_lead().unwrap_or(bookmark.lead).applied_to(date);
+        let is_late =
+            bookmark.given_to.date() + LAG_USUAL < bookmark.lead.applied_to(date).min(agreed);
         is_late || bookmark.backlog.is_some() || bookmark.is_crossing
     }
 }

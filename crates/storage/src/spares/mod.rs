@@ -214,7 +214,8 @@ impl Spares {
                 spares.watch_keepers(),
                 spares.give_new_blocks(new_blocks),
                 spares.give_reminders(),
-                spares.find_orphans(first_roster),
+                spares.find_orphans(first_roster.clone()),
+                spares.note_revocations(first_roster),
                 spares.restore_orphans(),
                 spares.hand_on_ousted(ousted_inbox),
             );

@@ -4,21 +4,12 @@
 //! The roster shows most such *orphans*. It shows no holder that was wiped, or that was revoked
 //! before this keeper started. So a keeper also asks for each block before it lets its copy go.
 
-use std::{
-    collections::BTreeMap,
-    future::ready,
-    mem,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, future::ready, mem, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shelf_format::{BlockAddress, CheckedBlock};
-use shelf_net::roster::Roster;
+use shelf_net::{placement::HOLDER_HOUSES, roster::Roster};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout_at},
@@ -45,8 +36,8 @@ pub struct Restoring {
     has_more: Notify,
     /// The copies that have been found on the disk since the last look.
     found: Mutex<Vec<u64>>,
-    /// Whether every copy that was on the disk at the start has been looked at.
-    has_seen_all: AtomicBool,
+    /// The roster of the last look, once that has taken in every copy that was on the disk at the start.
+    looked_at: Mutex<Option<Arc<Roster>>>,
 }
 
 /// What is next for a copy that may be its block's last.
@@ -73,25 +64,62 @@ impl Restoring {
     pub fn is_owed(&self, position: u64) -> bool {
         self.owed.lock().contains_key(&position)
     }
-
-    /// `None` until it has looked at all its copies.
-    pub fn owed_len(&self) -> Option<usize> {
-        self.has_seen_all.load(Relaxed).then(|| self.owed.lock().len())
-    }
 }
 
 impl Spares {
+    /// How many copies may be their blocks' last. `None` if it has yet to look, after its start or
+    /// after holders have left.
+    pub(super) fn orphans_owed(&self) -> Option<usize> {
+        let looked_at = self.restoring.looked_at.lock().clone();
+        let is_known = match looked_at {
+            None => self.keeping.had_copies.get() == Some(&false),
+            Some(_) if self.store.spare_len() == 0 => true,
+            Some(last) => {
+                let now = self.node.directory.current();
+                !Loss { admitted: last.clone(), before: Some(last), now }.is_any()
+            }
+        };
+        is_known.then(|| self.restoring.owed.lock().len())
+    }
+
+    /// Has the bookmark say at once that a holder was revoked, in case of a restart before the look.
+    pub(super) async fn note_revocations(&self, mut last: Arc<Roster>) {
+        loop {
+            let generation = self.node.directory.generation();
+            let now = self.node.directory.current();
+            let mut holders = HOLDER_HOUSES.iter().flat_map(|house| last.admitted_in(*house));
+            if holders.any(|it| now.admitted(&it.id()).is_none()) && self.are_in_use() {
+                self.set_has_unseen_orphans(true);
+            }
+            last = now;
+            self.node.directory.changed(generation).await;
+        }
+    }
+
+    fn set_has_unseen_orphans(&self, value: bool) {
+        if mem::replace(&mut self.bookmark.lock().has_unseen_orphans, value) != value {
+            self.watching.news.notify_one();
+        }
+    }
+
     /// Looks at each copy when it is found on the disk, and at all after holders have left.
     /// `first` is the roster that the server started with.
     pub(super) async fn find_orphans(&self, first: Arc<Roster>) {
         let (directory, restoring) = (&self.node.directory, &self.restoring);
         let mut before: Option<Arc<Roster>> = None;
+        // It cannot tell which copies those were. Labels are read in no order of blocks, so the
+        // first are a fair sample, and one saved column is enough for repair to save its stripe.
+        let has_unseen = self.bookmark.lock().has_unseen_orphans;
+        let mut sample_left = if has_unseen { self.favours_after_a_start() } else { 0 };
         loop {
             // Most such blocks are decoded meanwhile.
             sleep(self.grace()).await;
             let (generation, now) = (directory.generation(), directory.current());
             let is_read = self.keeping.had_copies.get().is_some();
             let found = mem::take(&mut *restoring.found.lock());
+            let sample = &found[..sample_left.min(found.len())];
+            sample_left -= sample.len();
+            restoring.owed.lock().extend(sample.iter().map(|it| (*it, Step::PassOn)));
             let last = before.clone().unwrap_or_else(|| first.clone());
             if !found.is_empty() {
                 let loss = Loss { admitted: first.clone(), before: None, now: now.clone() };
@@ -109,7 +137,7 @@ impl Spares {
                 from = positions.last().and_then(|it| it.checked_add(1));
                 self.look_at(&loss, positions).await;
             }
-            restoring.has_seen_all.store(is_read, Relaxed);
+            *restoring.looked_at.lock() = is_read.then(|| now.clone());
             restoring.has_more.notify_one();
             before = Some(now);
             if is_read {
@@ -148,6 +176,9 @@ impl Spares {
                 None => _ = owed.lock().remove(&position),
             };
             stream::iter(copies).for_each_concurrent(RESTORES_AT_ONCE, advance).await;
+            if self.orphans_owed() == Some(0) {
+                self.set_has_unseen_orphans(false);
+            }
         }
     }
 

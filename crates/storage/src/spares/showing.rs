@@ -46,6 +46,8 @@ const SEEK_BURST: Duration = Duration::from_secs(120);
 const FALSE_ALARM: usize = 16;
 /// An operator's favours are this many times its share of the free slots.
 const FAVOUR_SHARES: usize = 2;
+/// Favours that count against no operator are for one slot in this many.
+const FAVOURS_ONE_IN: usize = 64;
 const FAVOURS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// Beyond an operator's share, so that a small disk serves a few whole stripes.
 const FAVOURS_MIN: usize = 4 * COLUMNS + 8;
@@ -193,13 +195,18 @@ impl Spares {
         once(&self.showing.passed_on, block.address.position(), all.map(drop))
     }
 
+    /// How many of the copies that were on the disk at the start may surely be restored.
+    pub(super) fn favours_after_a_start(&self) -> usize {
+        FAVOURS_MIN + self.store.slots() / FAVOURS_ONE_IN
+    }
+
     pub(super) fn grant_favour(&self, account: Account) -> bool {
         let roster = self.node.directory.current();
         // Nobody knows who gave the copies that were on the disk at the start. Losing a third of
         // the fleet orphans one in 27, but losing its founders while it grows may orphan them all.
         let share = match account {
             Account::Of(Claim::UNKNOWN) if roster.is_growing() => self.store.slots(),
-            Account::Of(Claim::UNKNOWN) | Account::Ended => self.store.slots() / 64,
+            Account::Of(Claim::UNKNOWN) | Account::Ended => self.store.slots() / FAVOURS_ONE_IN,
             Account::Of(it) => self.shares.of(&roster, it, FAVOUR_SHARES * self.room().claims),
         };
         let (now, mut favours) = (Instant::now(), self.showing.favours.lock());

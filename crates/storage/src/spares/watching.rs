@@ -53,7 +53,7 @@ impl Spares {
             self.check_date().await;
             let before = self.bookmark.lock().clone();
             if mem::take(&mut is_restart) {
-                self.catch_up_on(&mut losses).await;
+                rounds_adopted = self.catch_up_on(&mut losses).await;
             }
             // The others may have heard of this loss first.
             for _ in mem::take(&mut rounds_adopted)..self.rounds_for(&mut losses) {
@@ -79,13 +79,15 @@ impl Spares {
         }
     }
 
-    /// Makes up for the losses that a restart has made this holder forget, or miss.
-    async fn catch_up_on(&self, losses: &mut Losses) {
-        self.keep_up_with_others().await;
+    /// Makes up for the losses that a restart has made this holder forget, or miss. Returns the
+    /// rounds that it has taken from the others.
+    async fn catch_up_on(&self, losses: &mut Losses) -> u32 {
+        let rounds_adopted = self.keep_up_with_others().await;
         // Otherwise they have been counted already.
         if self.bookmark.lock().lead.rounds_kept_ahead(self.date()) == 0 {
             losses.count_the_absent();
         }
+        rounds_adopted
     }
 
     /// A block's holders give in turns, so they must be equally far ahead. Returns by how many

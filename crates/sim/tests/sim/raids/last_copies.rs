@@ -107,6 +107,27 @@ fn b5000_a_spare_copy_that_is_its_blocks_last_is_saved_when_it_ends() {
     });
 }
 
+/// B5405 too.
+#[test]
+fn b5404_keepers_that_restart_just_after_a_revocation_restore_its_orphans() {
+    World::run(5, async |world| {
+        let plan = ClusterSpec { grace: MINUTE, seed_stripes: 1, ..spec(90) };
+        let cluster = Cluster::start(&world, plan);
+        sleep(2 * MINUTE).await;
+        let block = addresses(cluster.seed_stripes[0]).next().unwrap();
+        let lost = public_holders(&cluster, &[block]);
+        erase_saved_copies(&cluster, block.stripe);
+        lost.iter().for_each(|it| cluster.server(it).kill());
+        revoke(&cluster, &lost).await;
+        sleep(MINUTE / 4).await;
+        assert_eq!(duties(&cluster).last(), Some(&SpareDuty::Unknown));
+
+        keepers(&cluster, block).iter().for_each(|it| it.restart());
+        sleep(2 * MINUTE).await;
+        assert!(working(&cluster).any(|it| it.store().contains(&block)));
+    });
+}
+
 #[test]
 fn b5005_spare_copies_are_used_after_revocations_have_left_few_holders() {
     crate::in_parallel([false, true], |&is_restarted| {

@@ -102,6 +102,21 @@ fn b5008_a_loss_brings_a_fresh_copy_of_every_block_after_any_outages() {
 }
 
 #[test]
+fn b5400_a_holder_that_is_ahead_alone_owes_nothing() {
+    World::run(11, async |world| {
+        let cluster = Cluster::start(&world, quick(60));
+        sleep(MINUTE).await;
+        let holder = working(&cluster).max_by_key(|it| it.store().len()).unwrap();
+        let date = holder.machine.host().unix_time();
+        let note = (1u8, Due::at(date), [date + 3 * ROUND; 3], date, Duration::ZERO);
+        holder.store().set_spare_note(&wire::encode(&note)).unwrap();
+        holder.restart();
+        sleep(2 * MINUTE).await;
+        assert_eq!(duties(&cluster), [SpareDuty::Done].into());
+    });
+}
+
+#[test]
 fn b5008_holders_that_come_back_from_a_resize_are_not_taken_for_emptied() {
     World::run(5, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { grace: MINUTE, ..quick(60) });
