@@ -162,7 +162,7 @@ impl fmt::Display for Concern {
                 "have yet to give spare copies that are due. They catch up by themselves"
             }
             Self::Spares(SpareDuty::Unknown | SpareDuty::Done | SpareDuty::FleetTooSmall) => {
-                "have just started, and are still reading their spare copies"
+                "are still going through their spare copies, as after a start or a loss"
             }
         })
     }

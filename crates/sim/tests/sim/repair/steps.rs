@@ -179,3 +179,18 @@ fn b5401_founders_that_die_during_a_step_do_not_keep_the_others_out() {
         assert_eq!((roster(&cluster).len(), short_of_copies(&cluster)), (57, 0));
     });
 }
+
+#[test]
+#[should_panic(expected = "B5406")]
+fn known_bug_b5406_servers_that_first_run_long_after_their_admission_join_in_steps_too() {
+    World::run(5, async |world| {
+        let cluster = founded(&world, 48, 4).await;
+        grow_in_steps(&cluster).await;
+        cluster.servers[FOUNDERS..].iter().for_each(SimServer::kill);
+        admit_all(&cluster).await;
+        sleep(P4 / 3).await;
+        cluster.servers[FOUNDERS..].iter().for_each(SimServer::restart);
+        sleep(PROMPT).await;
+        assert!(roster(&cluster).len() <= FIRST_STEP, "B5406");
+    });
+}
