@@ -11,7 +11,7 @@ That still paid for the load with the index again: 10 tokens for the tester's fo
 
 Going on with any changed folder was considered, since each piece of a tree has a salt of its own, and the key tests no guess at an old piece. It would have narrowed PUB16, so it was not built.
 
-**Limits, for checkpoints of 0.7 and 0.8 alone.** An edit in the one load that has both the last file and the index, or a new name, cannot be told from a new index. That load is made anew, and the key shows nothing of the old one.
+**Limits, for checkpoints of 0.7 and 0.8 alone.** An edit in the one load that has both the last file and the index, or a new name, is told from a new index only by [the disk's times](b5422-an-edit-passed-for-a-new-index.md).
 A try that was killed when it had begun the index's load, but not an earlier one, starts afresh. So does a folder of under 512 KiB, whose salt depends on its index.
 
 **Also.** The quote compared a folder's size with its stream's length, which is longer. So it counted the last paid loads as lost, and said up to a few tokens too much. It now goes by the stream.

@@ -172,6 +172,12 @@ pub(crate) fn peek(home: &Home, ticket: &Ticket) -> Option<Vec<u8>> {
     Some(journal.open(&fs::read(&journal.path).ok()?).0)
 }
 
+/// When the checkpoint under `ticket` was begun, if the disk says.
+pub(crate) fn begun_at(home: &Home, ticket: &Ticket) -> Option<SystemTime> {
+    let path = home.checkpoints_path().join(name(&*home.secret().ok()?, ticket));
+    path.metadata().ok()?.created().ok()
+}
+
 /// Notes that the publish with this ticket has given its key.
 pub(crate) fn note_finished(home: &Home, ticket: &Ticket) {
     let Ok(secret) = home.secret() else { return };

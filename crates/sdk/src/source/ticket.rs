@@ -3,7 +3,7 @@
 //! The ticket comes of what only this disk knows of the source, so once that is deleted nobody can
 //! work the ticket out again, not even from the published file.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, path::PathBuf, time::SystemTime};
 
 use shelf_client::{Likeness, Rehearsal, Reuse, Ticket};
 
@@ -70,11 +70,14 @@ impl Source {
             }
         }
         self.build_index(home)?;
-        let saved = |ticket: Option<Ticket>| checkpoint::peek(home, &ticket?);
-        if let Some(own) = saved(self.ticket()) {
-            return self.reuse_of(&own);
+        let reuse_under = |ticket: Option<Ticket>| {
+            let saved = checkpoint::peek(home, &ticket?)?;
+            Some(self.reuse_of(&saved, checkpoint::begun_at(home, &ticket?)))
+        };
+        if let Some(own) = reuse_under(self.ticket()) {
+            return own;
         }
-        match saved(self.ticket_of_any_selection()).map(|it| self.reuse_of(&it)).transpose()? {
+        match reuse_under(self.ticket_of_any_selection()).transpose()? {
             // It may be another selection's.
             None | Some(Reuse::Nothing) => Ok(Reuse::ALL),
             Some(reuse) => {
@@ -97,11 +100,12 @@ impl Source {
         let its_own = successor.ticket().filter(|it| *it != ticket)?;
         // What 0.5 began does not say what it has sent.
         let can_go_on = self.earlier_ticket.get().is_none()
-            && successor.reuse_of(&saved).ok()? != Reuse::Nothing;
+            && successor.reuse_of(&saved, checkpoint::begun_at(home, &ticket)).ok()?
+                != Reuse::Nothing;
         can_go_on.then_some(its_own)
     }
 
-    fn reuse_of(&self, saved: &[u8]) -> Result<Reuse, SourceError> {
+    fn reuse_of(&self, saved: &[u8], begun_at: Option<SystemTime>) -> Result<Reuse, SourceError> {
         let likeness = self.likeness_to(saved)?;
         if !likeness.needs_rehearsal() {
             return Ok(likeness.reuse());
@@ -121,7 +125,15 @@ impl Source {
             rehearsal.push(part);
             Ok(())
         })?;
-        Ok(rehearsal.finish())
+        Ok(rehearsal.finish(|| begun_at.is_some_and(|it| self.is_untouched_since(it))))
+    }
+
+    /// Whether a folder and all in it were last changed before `time`. A new name changes its folder.
+    fn is_untouched_since(&self, time: SystemTime) -> bool {
+        let Some(survey) = self.folder() else { return false };
+        let entries = (0..survey.manifest.entries().len()).map(|it| survey.path(&self.path, it));
+        let changed = |path: PathBuf| path.metadata().and_then(|it| it.modified());
+        entries.chain([self.path.clone()]).all(|path| changed(path).is_ok_and(|it| it < time))
     }
 
     fn likeness_to(&self, saved: &[u8]) -> Result<Likeness, SourceError> {
@@ -255,8 +267,25 @@ mod tests {
         let length = (sent.len() as u64).to_be_bytes();
         let note = [&tag[..16], &length, blake3::hash(&sent).as_bytes()].concat();
         let saved = [record(&[4], 9), record(&note, 0), record(&[1; 16], 9)].concat();
-        assert_eq!(new.reuse_of(&saved).unwrap(), Reuse::ALL);
+        assert_eq!(new.reuse_of(&saved, None).unwrap(), Reuse::ALL);
         assert_eq!(stream(&new), sent);
+    }
+
+    #[test]
+    fn b5422_a_folder_is_touched_once_any_file_or_folder_in_it_has_changed() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = ["", "a", "a/memo"].map(|it| folder.path().join(it));
+        fs::create_dir(&paths[1]).unwrap();
+        fs::write(&paths[2], "text").unwrap();
+        let source = Source::survey(folder.path(), false).unwrap();
+        let day = |number: u64| UNIX_EPOCH + std::time::Duration::from_secs(number * 86_400);
+        let date = |path, number| fs::File::open(path).unwrap().set_modified(day(number)).unwrap();
+        for changed in &paths {
+            paths.iter().for_each(|path| date(path, 1));
+            assert!(source.is_untouched_since(day(2)));
+            date(changed, 3);
+            assert!(!source.is_untouched_since(day(2)), "{changed:?}");
+        }
     }
 
     #[test]

@@ -49,15 +49,16 @@ impl Rehearsal {
         }
     }
 
-    pub fn finish(mut self) -> Reuse {
+    /// `is_untouched` says whether the disk's times show no change of the folder since the first try.
+    pub fn finish(mut self, is_untouched: impl FnOnce() -> bool) -> Reuse {
         let meter = self.meter.take().unwrap_or_else(|| self.start());
         let counts = meter.finish_placing(&mut self.search.stack_of());
         let Search { records, found, found_in_a_row, .. } = self.search;
         let stale = records.sent_but(&found);
-        // Up to 0.8 a record did not tell the files from the index. The loads themselves must then
-        // show that the files are the same.
+        // Up to 0.8 a record did not tell the files from the index. The loads must then show that
+        // the files are the same, and for the last files and the names, the disk must.
         let are_files_alike = stale.iter().all(|(sent, _)| sent.names_its_source())
-            || found_in_a_row >= counts.of_files_alone;
+            || found_in_a_row >= counts.of_files_alone && is_untouched();
         // Once a key may be out, only the very same loads share its salt.
         let is_another = records.was_saved() && found_in_a_row < counts.all;
         if found.is_empty() || !are_files_alike || is_another {

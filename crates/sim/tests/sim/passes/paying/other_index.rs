@@ -24,8 +24,12 @@ fn tree(name: &str, file: &[u8], index: u8) -> Vec<u8> {
     stream
 }
 
-/// The draft that the SDK would make of `stream`.
 fn folder_draft(reporter: &Reporter, stream: &[u8]) -> Draft {
+    draft_from_disk(reporter, stream, true)
+}
+
+/// The draft that the SDK would make of `stream`.
+fn draft_from_disk(reporter: &Reporter, stream: &[u8], is_untouched: bool) -> Draft {
     let saved = reporter.checkpoints.load(&TICKET).unwrap();
     let mut likeness = Likeness::to_checkpoint(&saved, "leak", Kind::Folder);
     let mut rehearsal = Rehearsal::of_checkpoint(&saved, "leak", None);
@@ -37,7 +41,11 @@ fn folder_draft(reporter: &Reporter, stream: &[u8]) -> Draft {
         rehearsal.push(part);
         meter.push(part);
     }
-    let reuse = if likeness.needs_rehearsal() { rehearsal.finish() } else { likeness.reuse() };
+    let reuse = if likeness.needs_rehearsal() {
+        rehearsal.finish(|| is_untouched)
+    } else {
+        likeness.reuse()
+    };
     let draft = Draft { ticket: Some(TICKET), reuse, ..Draft::new("leak", Kind::Folder) };
     draft.of_stripes(meter.finish())
 }
@@ -72,12 +80,11 @@ fn b5051_a_folder_with_another_index_pays_only_for_the_loads_that_hold_it() {
                 let reuse = folder_draft(&reporter, &tree("film", &edited, 2)).reuse;
                 assert_eq!(reuse, Reuse::Nothing, "an edit at {at}");
             }
-            if !is_old {
-                let mut edited = file.to_vec();
-                *edited.last_mut().unwrap() ^= 1;
-                for other in [tree("film", &edited, 1), tree("tape", &file, 1)] {
-                    assert_eq!(folder_draft(&reporter, &other).reuse, Reuse::Nothing);
-                }
+            // B5422: beside an old checkpoint, only the disk's times show these.
+            let mut edited = file.to_vec();
+            *edited.last_mut().unwrap() ^= 1;
+            for other in [tree("film", &edited, 1), tree("tape", &file, 1)] {
+                assert_eq!(draft_from_disk(&reporter, &other, !is_old).reuse, Reuse::Nothing);
             }
 
             let second = tree("film", &file, 2);
