@@ -34,6 +34,14 @@ def store_now(desk: Visitor, feed: Feed) -> None:
     desk.call("follow", text=feed.address)
 
 
+def new_after_a_reload(desk: Visitor, stories: int) -> list[str]:
+    keeping.reload(desk)
+    keeping.unlock(desk.tab)
+    desk.tab.click("#stories-tab")
+    wait_for(lambda: len(desk.tab.texts("#timeline .title")) == stories)
+    return new_titles(desk)
+
+
 def forget_all(desk: Visitor) -> None:
     unfollow_all(desk)
     desk.call("forget-kept")
@@ -110,12 +118,7 @@ def stories_below_the_fold_are_new_after_a_reload(desk: Visitor) -> None:
     await_titles(desk, "Unseen", "Seen")
     store_now(desk, feed)
 
-    keeping.reload(desk)
-    keeping.unlock(tab)
-    await_count(desk, 2)
-    tab.click("#stories-tab")
-    await_titles(desk, "Unseen", "Seen")
-    assert new_titles(desk) == ["Unseen"]
+    assert new_after_a_reload(desk, stories=2) == ["Unseen"]
     tab.resize(*WIDE)
     forget_all(desk)
 
@@ -129,18 +132,14 @@ def a_feed_of_another_tab_keeps_its_news(desk: Visitor) -> None:
         keeping.unlock(second)
         second.shows("#vault-title", "are kept")
         other.follow()
-    own.post("Seen", "one")
-    await_seen(desk, "Seen")
-    store_now(desk, own)
-    tab.go("about:blank")
+    # This tab does not follow that feed. The story has appeared by the time that its own two have.
     other.post("Unseen", "two")
+    for title in ("Seen", "Seen too"):
+        own.post(title, title)
+        await_seen(desk, title)
+    store_now(desk, own)
 
-    keeping.reload(desk)
-    keeping.unlock(tab)
-    await_count(desk, 2)
-    tab.click("#stories-tab")
-    await_titles(desk, "Unseen", "Seen")
-    assert new_titles(desk) == ["Unseen"]
+    assert new_after_a_reload(desk, stories=3) == ["Unseen"]
     forget_all(desk)
 
 
