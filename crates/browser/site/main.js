@@ -30,14 +30,14 @@ let isLeaving = false;
 function openAddress(isAtStart) {
   const fragment = location.hash;
   if (!fragment || !state || !byId("page")) return;
+  // An entry without a state is one that the reader has just gone to.
+  history.replaceState(history.state ?? {}, "");
   if (isHolding() || isAtStart) hold(() => openLink(fragment));
   else openLink(fragment);
 }
 
 async function openLink(fragment) {
   spent.delete(fragment);
-  // An entry without a state is one that the reader has just gone to.
-  history.replaceState(history.state ?? {}, "");
   await lookUpText(fragment.slice(1));
   const watcher = new MutationObserver(() => {
     if (isLeaving) return;
