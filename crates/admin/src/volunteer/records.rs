@@ -207,8 +207,8 @@ mod tests {
 
     use super::*;
 
-    /// Each write waits for its outcome from the channel.
-    struct Scripted(FileDisk, std::sync::Mutex<mpsc::Receiver<io::Result<()>>>);
+    /// Each write waits for its outcome from the channel, and works once that is closed.
+    struct Scripted(FileDisk, Arc<std::sync::Mutex<mpsc::Receiver<io::Result<()>>>>);
 
     impl Disk for Scripted {
         fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -216,7 +216,7 @@ mod tests {
         }
 
         fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-            self.1.lock().unwrap().recv().unwrap()?;
+            self.1.lock().unwrap().recv().unwrap_or(Ok(()))?;
             self.0.write_at(offset, bytes)
         }
 
@@ -412,13 +412,16 @@ mod tests {
         let (folder, (outcomes, script)) = (tempfile::tempdir().unwrap(), mpsc::channel());
         let disk = FileDisk::create(&folder.path().join(NOTICES), 1 << 16).unwrap();
         Records::format(&disk, [3; 32]).unwrap();
-        let mut records = open(Scripted(disk, script.into()));
+        let script = Arc::new(std::sync::Mutex::new(script));
+        let mut records = open(Scripted(disk, script.clone()));
         assert!(!is_raised(records.health()).await);
         outcomes.send(Err(ErrorKind::Other.into())).unwrap();
         records.put(vec!["a".into()]).unwrap_err();
         assert!(is_raised(records.health()).await);
-        outcomes.send(Ok(())).unwrap();
+        // One record can take several writes.
+        (0..100).for_each(|_| outcomes.send(Ok(())).unwrap());
         records.put(vec!["a".into()]).unwrap();
+        script.lock().unwrap().try_iter().for_each(drop);
         assert!(!is_raised(records.health()).await);
 
         let health = records.health();
@@ -427,7 +430,7 @@ mod tests {
             std::thread::yield_now();
         }
         assert!(is_raised(health).await);
-        outcomes.send(Ok(())).unwrap();
+        drop(outcomes);
         writer.join().unwrap().unwrap();
     }
 }
