@@ -252,6 +252,17 @@ mod tests {
     }
 
     #[test]
+    fn b2582_the_figure_is_exact_beside_a_large_empty_newcomer() {
+        // The 1,999 others have three copies of 599,700 blocks.
+        let (text, _) =
+            said(|it| it.copies.counts = CopyCounts { with_two: 599_700, ..Default::default() });
+        assert!(text.starts_with("34% of the blocks lack a copy: 299850, of which 0 "), "{text}");
+        let old = CopyCounts { with_one: 0, with_two: 2 * 33, with_three: 3 * 67 };
+        let with_newcomer: CopyCounts = [old, old, old, CopyCounts::default()].into_iter().sum();
+        assert_eq!(with_newcomer.short_percent(), 33);
+    }
+
+    #[test]
     fn spare_copies_that_are_owed_or_unknown_are_a_problem_and_a_small_fleet_is_none() {
         use SpareDuty::*;
         assert_eq!(said(|it| it.spares = FleetTooSmall), (String::new(), [0, 0]));

@@ -94,6 +94,7 @@ fn a_publish_whose_key_was_lost_at_the_very_end_does_not_pay_again() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaired() {
     let net = Net::up("--servers 12 --capacity 47MiB --grace 5s");
+    net.await_status();
     let (old, file) = (net.publisher("--lane newsroom"), net.file(MIB));
     let key = old.publish(&file);
     let (folder, list) = (net.fresh_path(), net.fresh_path());
@@ -109,7 +110,6 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     // The third steward has accepted no pass, and gets them by itself.
     let has_all = || steward(&net, 2, "pass list").ok().matches(":512KiB").count() == 3;
     crate::support::eventually("the third steward has the passes", has_all);
-    net.await_status();
     let status = |index, flags: &str| steward(&net, index, &format!("status {flags}")).ok();
     assert!(status(0, "").contains("has no limit"));
     let json: serde_json::Value = serde_json::from_str(&status(0, "--json")).unwrap();

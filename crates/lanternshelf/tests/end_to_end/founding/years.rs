@@ -344,7 +344,6 @@ fn b3027_the_free_room_follows_a_publish_within_a_grace_period_and_shows_its_age
         status.borrow()["room_age_seconds"].as_u64().is_some_and(|age| age + 2 < waited)
     });
     assert!(free(&status.borrow()) < before - 8_000_000, "B3027: {}", status.borrow()["room"]);
-    eventually("all is well", || net.steward("ann", "status").output().status.success());
     assert!(net.steward("ann", "status").ok().contains(" s ago"));
 }
 
