@@ -9,6 +9,6 @@
 **Fix.** That walk is gone. The command asks the publish's own (`Listing`, in the SDK), and names what it skips. The page already passed the summary's files.
 A copy has a new name, so no pattern can leave it out later. The command therefore has `publish`'s `--exclude` and `--hidden`. The page no longer tries the originals' patterns on the copies.
 
-**Cost.** A link or an empty file in the folder is skipped as in a publish, and no longer makes the exit status 1.
+**Cost.** A link in the folder is skipped as in a publish, and no longer makes the exit status 1.
 
 **Test.** `cleaning::a_folders_copies_are_of_just_the_files_that_a_publish_takes`, end to end.

@@ -198,6 +198,19 @@ mod tests {
         }
     }
 
+    /// B5443, B5444 and B5445.
+    #[test]
+    fn a_line_break_never_changes_a_path_and_a_longer_word_is_none() {
+        let breaks = ["<br />\n", "\n&gt; ", "=20\n", "</a><span style='a: b'>"];
+        let broken = breaks.map(|it| format!("{it}?path=(a)"));
+        for end in broken.iter().map(String::as_str).chain(["%3Fpath%3D(a\n%2520b)"]) {
+            assert_eq!(path_in(&format!("{KEY}{end}")), Err(LinkError::Path), "{end}");
+        }
+        for end in ["?campaign=empathy", "</p><p>Sympathy", "|Pathology reports>"] {
+            assert_eq!(path_in(&format!("{KEY}{end}")), Ok(Vec::new()), "{end}");
+        }
+    }
+
     #[test]
     fn the_words_after_a_key_are_no_path() {
         let ends =

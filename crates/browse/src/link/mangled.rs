@@ -20,7 +20,7 @@ const KEY_LETTERS_MIN: usize = 100;
 /// Enough of a key's end to find it in a text.
 const ENDING_LETTERS: usize = 8;
 /// How far after a key the remains of its path are looked for.
-const TAIL_CHARS: usize = 200;
+const TAIL_CHARS: usize = 400;
 
 /// `text` with each path that a redirect has encoded as it was before.
 pub fn out_of_redirects(text: &str) -> Zeroizing<String> {
@@ -38,6 +38,10 @@ pub fn out_of_redirects(text: &str) -> Zeroizing<String> {
         let after = marked.split_at(REDIRECTED_START.len()).1;
         let end = after.find(|it: char| it.is_whitespace() || it == '&').unwrap_or(after.len());
         let (path, beyond) = after.split_at(end);
+        // If a line's end lies inside it, undoing the first half would spell another name.
+        if !path.contains(')') && !path.contains("%29") {
+            continue;
+        }
         let undo = |path: String, (from, to): (&str, &str)| path.replace(from, to);
         plain.extend([before, "?path=", &REDIRECTED.into_iter().fold(path.into(), undo)]);
         rest = beyond;
@@ -78,7 +82,29 @@ fn is_remains_of_path(after_key: &str) -> bool {
     let tail = Zeroizing::new(String::from_iter(after_key.chars().take(TAIL_CHARS)).to_lowercase());
     let ends_address = |it: char| it.is_whitespace() || "\"],".contains(it);
     let address = tail.split(ends_address).next().unwrap_or_default();
-    address.contains("path") || is_cut_start(address) || is_wrapped_start(&tail)
+    has_word_path(address) || is_cut_start(address) || is_wrapped_start(&without_markup(&tail))
+}
+
+/// Not as a part of another word, such as "sympathy".
+fn has_word_path(address: &str) -> bool {
+    let is_letter = |it: char| it.is_ascii_alphabetic();
+    address.match_indices("path").any(|(at, word)| {
+        let (before, rest) = address.split_at(at);
+        let is_after_mark = QUESTION_MARKS.iter().any(|mark| before.ends_with(mark));
+        (is_after_mark || !before.ends_with(is_letter))
+            && !rest.split_at(word.len()).1.starts_with(is_letter)
+    })
+}
+
+/// Without the tags and the codes of spaces that HTML and raw mail put at a line's end.
+fn without_markup(tail: &str) -> Zeroizing<String> {
+    let outside_tags = tail.split('<').enumerate().map(|(number, part)| match number {
+        0 => part,
+        _ => part.split_once('>').map_or(part, |(_, after)| after),
+    });
+    let plain = Zeroizing::new(String::from_iter(outside_tags));
+    let codes = ["&gt;", "&nbsp;", "&shy;", "=20", "=0d", "=0a"];
+    codes.into_iter().fold(plain, |text, code| Zeroizing::new(text.replace(code, " ")))
 }
 
 /// A question mark alone ends a question. With a part of "path" or with dots, it was cut short.

@@ -116,6 +116,7 @@ fn a_film_that_plays_whole_has_nothing_hidden() {
 fn a_track_that_is_never_played_is_reported_and_not_copied() {
     let never = [
         (Track { is_on: false, ..SOUND }, "track 2, of sound, is switched off"),
+        (Track { volume: 0, ..SOUND }, "track 2, of sound, is turned down to nothing"),
         (Track { kind: b"auxv", ..PICTURE }, "track 2, of picture, is switched off"),
     ];
     for (track, words) in never {
@@ -132,9 +133,9 @@ fn a_track_that_is_never_played_is_reported_and_not_copied() {
 
 #[test]
 fn a_track_that_only_some_players_give_is_reported_in_the_copy_too() {
-    let copy = clean(&film(&[SOUND, SOUND, Track { volume: 0, ..SOUND }])).unwrap();
+    let copy = clean(&film(&[SOUND, SOUND])).unwrap();
     let further = "track 2, of sound, is a further one, which most players leave out";
-    assert_eq!(hidden_in(&copy), [further, "track 3, of sound, is turned down to nothing"]);
+    assert_eq!(hidden_in(&copy), [further]);
 }
 
 #[test]
@@ -192,6 +193,13 @@ fn a_copy_keeps_transparency_and_loses_the_name_in_a_layout_of_channels() {
     let copy = clean(&file).unwrap();
     assert!(samples_in(&copy, 1).len() == SAMPLES && find(&copy, &alpha).is_some());
     assert_eq!(find(&copy, b"Lavc"), None);
+}
+
+#[test]
+#[should_panic(expected = "B5281:")]
+fn known_bug_b5281_a_copy_has_no_trimmed_frame() {
+    let copy = clean(&film(&[Track { edits: &[(6, 4)], ..PICTURE }])).unwrap();
+    assert!(hidden_in(&copy).is_empty(), "B5281: the frames before the cut are still there");
 }
 
 #[test]

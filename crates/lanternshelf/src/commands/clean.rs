@@ -74,7 +74,10 @@ fn warn_of_hidden(copy: &Saved) {
     if !copy.hidden.is_empty() {
         let (path, hidden) = (printable_path(&copy.path), copy.hidden.join("; "));
         eprintln!("WARNING: {path} still has hidden picture or sound: {hidden}.");
-        eprintln!("Recode it with `ffmpeg -i COPY recoded.mp4`, and clean that.");
+        let command = "ffmpeg -i COPY -map \"0:v:0?\" -map \"0:a:0?\" -t SECONDS recoded.mp4";
+        eprintln!(
+            "Recode it with `{command}`, giving the length that should play, and clean that."
+        );
     }
 }
 

@@ -44,6 +44,7 @@ fn a_folder_gets_neutral_names_and_what_is_not_cleaned_is_left_out() {
     fs::write(folder.join("Ann's/IMG_1.png"), photo()).unwrap();
     fs::write(folder.join("torn.jpg"), &BARE[..20]).unwrap();
     fs::write(folder.join("notes.txt"), "Ann").unwrap();
+    fs::write(folder.join("empty.jpg"), "").unwrap();
     let before = contents(&folder);
     let clean = |output, path| program("clean").flag("--output", output).arg(path);
 
@@ -56,7 +57,12 @@ fn a_folder_gets_neutral_names_and_what_is_not_cleaned_is_left_out() {
     let output = clean(&out, folder.clone()).output();
     let said = String::from_utf8(output.stderr).unwrap();
     assert_eq!(output.status.code(), Some(1));
-    for part in ["torn.jpg: it is damaged", "notes.txt: it is not a JPEG", "only 1 of the 3"] {
+    for part in [
+        "torn.jpg: it is damaged",
+        "notes.txt: it is not a JPEG",
+        "empty.jpg: it",
+        "only 1 of the 4",
+    ] {
         assert!(said.contains(part), "{said}");
     }
     assert_eq!(out.read_dir().unwrap().count(), 1);

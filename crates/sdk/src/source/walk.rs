@@ -80,7 +80,6 @@ impl Choice {
 
 /// What a publish of a folder would take and leave, found without reading any file.
 pub struct Listing {
-    /// Each file with content.
     pub files: Vec<PathBuf>,
     pub skipped: Vec<Skipped>,
     /// The patterns that left nothing out.
@@ -92,7 +91,7 @@ impl Listing {
         let root = folder.canonicalize().map_err(unreadable(folder))?;
         let survey = Survey::listed(&root, choice, &Steps::default())?;
         let manifest = &survey.manifest;
-        let files = manifest.entries().iter().filter(|entry| entry.size() > Some(0));
+        let files = manifest.entries().iter().filter(|entry| entry.size().is_some());
         Ok(Self {
             files: files.map(|entry| path_in(folder, &manifest.path(entry))).collect(),
             idle_excludes: survey.idle_excludes(&root).into_iter().map(Into::into).collect(),

@@ -339,7 +339,7 @@ detail-other-text = Otro texto
 unread-damaged = dañado
 unread-encrypted = cifrado
 how-to-remove-covered-text = Si debe ser secreto, bórralo con una herramienta que elimine de verdad lo tachado, o publica imágenes de las páginas. Después comprueba el archivo nuevo.
-how-to-remove-hidden-media = Una copia limpia pierde lo que puede quitarse sin recodificar. Para el resto, recodifica la copia con `ffmpeg -i COPY recoded.mp4` y limpia el resultado.
+how-to-remove-hidden-media = Una copia limpia pierde lo que puede quitarse sin recodificar. Para el resto, recodifica la copia con `ffmpeg -i COPY -map "0:v:0?" -map "0:a:0?" -t SECONDS recoded.mp4` y limpia el resultado.
 clean-copy-can-identify = La propia imagen aún puede identificar la cámara, por el ruido de su sensor y su forma de codificar. Lo que muestra y su sonido pueden identificar un lugar o a una persona.
 video-will-stall = El video se cortará, porque la visita de un lector lleva { $megabits } Mbit/s. Haz uno más pequeño y límpialo: { $command }
 

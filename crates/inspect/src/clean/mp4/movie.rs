@@ -14,7 +14,11 @@ use crate::{
         Refusal::{Damaged, Layout},
         Result,
     },
-    formats::mp4::{handler_of, hidden::is_switched_on, is_among, number_after_times, times_end},
+    formats::mp4::{
+        handler_of,
+        hidden::{is_silenced, is_switched_on},
+        is_among, number_after_times, times_end,
+    },
     input::Input,
 };
 
@@ -115,11 +119,11 @@ fn track(
     if !is_among(b"vide soun pict auxv", &handler) {
         return Ok(None);
     }
-    if !is_switched_on(track)? {
+    let is_sound = &handler == b"soun";
+    if !is_switched_on(track)? || is_sound && is_silenced(needed(track, &[b"tkhd"])?) {
         tracks.has_lost_hidden = true;
         return Ok(None);
     }
-    let is_sound = &handler == b"soun";
     let mut entries = Vec::new();
     let descriptions = needed(track, &[b"mdia", b"minf", b"stbl", b"stsd"])?;
     let descriptions = sample_entry::clean_all(descriptions, is_sound, &mut entries)?;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{
     child, each_box, handler_of, needed, number_after_times,
     timeline::{Timeline, fragment_start},
+    times_end,
 };
 use crate::{
     Kind::{HiddenMedia, Time},
@@ -100,7 +101,7 @@ impl Search {
             report("is switched off");
             return Ok(());
         }
-        if kind == "sound" && volume(header) == Ok(0) {
+        if kind == "sound" && is_silenced(header) {
             report("is turned down to nothing");
         } else if !self.played.contains(&kind) {
             self.played.push(kind);
@@ -141,6 +142,9 @@ fn report_clock(ticks: u64, ticks_a_second: u64, scan: &mut Scan) {
     }
 }
 
-fn volume(header: Input) -> Result<u64> {
-    header.after(if header.clone().be(1)? == 1 { 48 } else { 36 })?.be(2)
+/// Whether a `tkhd` box sets the volume to nothing. Some players heed that, and ffmpeg does not.
+pub fn is_silenced(header: Input) -> bool {
+    let volume =
+        || header.after(times_end(header)? + if header.starts_with(&[1]) { 28 } else { 24 })?.be(2);
+    volume() == Ok(0)
 }
