@@ -219,7 +219,7 @@ fn text_that_some_page_shows_raises_nothing() {
 #[should_panic(expected = "B5032:")]
 fn known_bug_b5032_a_name_that_only_a_link_still_has_is_found() {
     let line = "BT /F 10 Tf 100 700 Td (Paid       today) Tj ET";
-    let link = format!("<</Subtype/Link{FRAME}/A<</S/URI/URI(mailto:orlov@example.org)>>>>");
+    let link = format!("<</Subtype/Link{FRAME}/A<</S/URI/URI(https://example.org/orlov)>>>>");
     let details = report(&page(&format!("{line} 0 g {BOX} f"), &link, "")).details;
     assert!(details.iter().any(|it| it.value.contains("orlov")), "B5032: {details:?}");
 }
