@@ -57,7 +57,10 @@ impl Holder {
         };
         is_allowed.then_some(()).ok_or(Refusal::BadPass)?;
         let is_publish = *reason != Reason::WriteBack;
-        let space = if is_publish { Space::Publish } else { Space::Open };
+        let is_repair = !is_publish
+            || matches!(reason, Reason::Vouched(..))
+                && self.is_last_stand_in(&roster, address.position()).await;
+        let space = if is_repair { Space::Open } else { Space::Publish };
         self.write(block, reason.stage(), space, is_publish).await
     }
 
@@ -84,6 +87,18 @@ impl Holder {
         let roster = self.node.directory.current();
         let is_allowed = placement::allows(roster.ring(), position, &self.node.id);
         is_allowed.then_some(()).ok_or(Refusal::Malformed)
+    }
+
+    /// Whether a rightful holder of the block is silent, and publishes have no room left in this
+    /// house. A seal's copy is then the one that repair would bring here anyway, and refusing it
+    /// would fail a publish whose upload had fitted.
+    async fn is_last_stand_in(&self, roster: &Roster, position: u64) -> bool {
+        if self.room(Space::Publish) > 0 || !self.is_shut_out(roster, position).await {
+            return false;
+        }
+        let rightful = placement::holders(roster.ring(), position).into_iter();
+        let words = rightful.map(|it| self.node.peers.call(&it.contact, &FreeRoom, ROOM_CALL_MAX));
+        join_all(Vec::from_iter(words)).await.iter().any(Result::is_err)
     }
 
     /// Whether no candidate in this house has room for the block, and repair could put it here.
