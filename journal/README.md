@@ -31,6 +31,10 @@ Each file records one decision: the problem, the options with their numbers, and
 - [one-safety-module](one-safety-module.md): One module for what a tenth can destroy.
 - [parked-blocks](parked-blocks.md): A rightful holder gets its block, whatever fallbacks say.
 - [spare-copies-by-timetable](spare-copies-by-timetable.md): Spare copies by timetable.
+- [spare-copies-for-life](spare-copies-for-life.md): Spare copies through a network's life.
+- [free-last-copies](free-last-copies.md): A last copy is free if others can decode its stripe.
+- [repair-pace](repair-pace.md): Repair's pace follows what surveys find missing.
+- [one-round-writes](one-round-writes.md): A write makes one round, and remembers who stalls.
 
 ## Links and circuits
 
@@ -86,6 +90,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [the-launch-keeps-its-beat](the-launch-keeps-its-beat.md): Where a launch's time goes, and what a shorter beat would give away.
 - [a-launch-traced](a-launch-traced.md): Small gains in a launch, and why the wait for the beat overlaps nothing.
 - [carrier-one-owner](carrier-one-owner.md): The carrier has one owner.
+- [links-on-a-plan](links-on-a-plan.md): What links cost a monthly plan.
 
 ## Privacy
 
@@ -103,6 +108,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [usher-on-steady-circuits](usher-on-steady-circuits.md): It costs a third more traffic (B802).
 - [twins-on-calm-and-starved-cores](twins-on-calm-and-starved-cores.md): B833 and B711 were not found, but a starved client shows when it is busy.
 - [pocket-under-faults](pocket-under-faults.md): Does a `pocket` client send more when it is busy, under faults?
+- [mixing-records](mixing-records.md): Mix records among their pages.
+- [hidden-footage](hidden-footage.md): Footage that an editor only hid.
 
 ## Publishing and paying
 
@@ -160,6 +167,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [a-month-of-volunteers](a-month-of-volunteers.md): The second fleet for a simulated month, and what binds it.
 - [package-and-alerts](package-and-alerts.md): A Debian package, and a steward's metrics.
 - [standings](standings.md): New, settled and away servers.
+- [a-status-that-is-true](a-status-that-is-true.md): A status that passes only when it knows.
+- [growing-in-steps](growing-in-steps.md): Admitted servers join in steps.
 
 ## Testing and measurements
 
@@ -204,6 +213,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [marks-0.8](marks-0.8.md): Every mark of 0.8, as met, missed or not run.
 - [quick-checks](quick-checks.md): Check one area at a time.
 - [crates-by-role](crates-by-role.md): One crate for each role, and no code for peers that run 0.6.
+- [tests-changed-in-0.9](tests-changed-in-0.9.md): A second reading of each test and promise that changed.
 
 ## Bugs
 

@@ -498,7 +498,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1802](b1802-unread-pages-count-as-free.md): a page of `notices` or `spent` that could not be read at a start was lost
 - [B1803](b1803-records-file-needs-a-restart.md): a `notices` or `spent` that could not be opened at a start needed a restart
 - [B1805](b1805-overload-test-fails.md): an ignored test of overload failed
-- [B1820](b1820-kills-lose-unread-bytes.md): a kill loses the count of unread bytes (open)
+- [B1820](b1820-kills-lose-unread-bytes.md): a kill loses the count of unread bytes (fixed in part)
 - [B1840](b1840-post-fails-behind-copies.md): a post failed because another machine had posted with copies
 - [B1841](b1841-correction-with-a-lower-number.md): a repeat called a corrected entry current
 - [B1842](b1842-two-stored-forms.md): a correction missed its entry if 0.6 had stored that in two forms
@@ -587,7 +587,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2360](b2360-a-guard-with-short-stalls-is-kept.md): a guard with very short stalls is kept (open)
 - [B2361](b2361-a-paused-visit-is-slow.md): the fix for B1882 slowed `pocket` under raids
 - [B2400](b2400-stripes-gather-on-quick-holders.md): a key was given for a stripe that three quick holders could destroy
-- [B2401](b2401-burst-beside-monthly-plans.md): a burst of publishes beside monthly plans fails (open)
+- [B2401](b2401-burst-beside-monthly-plans.md): a burst of publishes beside monthly plans fails (fixed in part)
 - [B2420](b2420-bound-ignores-operators.md): the bound ignored operators, so a tenth destroyed files while status passed
 - [B2421](b2421-status-passes-during-repair.md): `steward status` passed while repair was under way
 - [B2422](b2422-status-ignores-silent-holders.md): `steward status` passed if the holders that had everything did not answer
@@ -746,9 +746,106 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B4062](b4062-a-plain-snippet-is-translated.md): a snippet of plain text can have its own words translated
 - [B4140](b4140-the-checker-misses-a-proof.md): P7's checker misses a proof that follows a block on the same connection (open)
 - [B3983](b3983-a-lone-publish-is-told-busy.md): a publish with no rival was told that others had taken the room (open)
-- [B4141](b4141-hung-disks-outlast-a-seal.md): two hung disks can fail a publish (open)
+- [B4141](b4141-hung-disks-outlast-a-seal.md): two hung disks can fail a publish
 - [B4100](b4100-one-twins-loss-excuses-the-others-lead.md): on `amble`, the judge lets one twin's lost packet excuse the other's lead (open)
 - [B4101](b4101-a-repeated-post-gives-up-its-turn.md): a post that is repeated at once can lose its turn, and pay twice for its pages (open)
+- [B5000](b5000-restarted-keepers-never-restore.md): keepers that had just started never restored a lost stripe
+- [B5001](b5001-status-passes-while-blocks-are-short.md): with 20 servers or fewer, `steward status` passed however many blocks were short
+- [B5002](b5002-real-last-copies-refused.md): real last copies were refused beside free room
+- [B5003](b5003-slow-disk-erases-on-old-proofs.md): a slow disk erased copies on proofs that were 25 s old
+- [B5004](b5004-wiped-disks-get-no-burst.md): savings were not used when lost holders came back empty
+- [B5005](b5005-revoking-hides-spare-copies.md): revoking seized holders turned spare copies off
+- [B5006](b5006-plans-cannot-keep-the-timetable.md): a holder on a monthly plan gave spare copies more slowly than they ran out
+- [B5007](b5007-too-few-spare-copies.md): too few spare copies after a growth, during a dip, and with three operators
+- [B5008](b5008-outages-use-up-the-rounds.md): passing outages and resizes used up the rounds that a real loss needs
+- [B5009](b5009-wrong-dates-and-spare-copies.md): one start with a wrong date erased spare copies, skipped rounds, or took all memory
+- [B5010](b5010-status-shows-room-that-is-not-there.md): `steward status` showed 45% free while every publish heard "full"
+- [B5011](b5011-trouble-passes-for-health.md): three kinds of trouble raised no alarm or no alert
+- [B5012](b5012-unit-gives-up-on-a-late-disk.md): the package's unit gave up on a late disk, and could not use blocks under /home
+- [B5020](b5020-legs-round-the-guards.md): one link took every usher's room
+- [B5021](b5021-silent-legs.md): a silent leg kept bandwidth that was taken back
+- [B5022](b5022-plans-billed-for-padding.md): idle `pocket` readers silenced servers on plans
+- [B5023](b5023-one-holder-fills-the-line-for-second-seals.md): one holder could fill every server's line for second seals
+- [B5024](b5024-metrics-port-keeps-requests.md): the metrics port kept unfinished requests for ever
+- [B5025](b5025-a-rush-loses-its-visits.md): in the weekly rush, nine in ten lose their visit (open)
+- [B5030](b5030-clean-brings-back-hidden-photos.md): `clean FOLDER` brought back deleted and hidden photos
+- [B5031](b5031-trimmed-footage-is-played.md): the player gave what was trimmed off or switched off
+- [B5032](b5032-redacted-names-that-a-pdf-keeps.md): a PDF is "checked" though a redacted name is still in it (open)
+- [B5033](b5033-boxes-that-office-checks-miss.md): ordinary boxes on slides, and labelled boxes in documents, are missed (open)
+- [B5034](b5034-yes-is-silent.md): `publish --yes` said nothing of a large part, or of coordinates in a recording
+- [B5035](b5035-clean-keeps-or-loses-too-much.md): clean copies kept a clock, a name or a depth map, and lost transparency and colours
+- [B5036](b5036-a-crash-marks-the-newest-blocks.md): after a crash, a disk showed which blocks were arriving
+- [B5037](b5037-disks-and-homes-show-an-order.md): a disk gave the order of tokens and notices, and a home the moment of its last publish
+- [B5038](b5038-scouts-with-a-fresh-roster.md): a client with a fresh roster showed itself to guards beyond its eight
+- [B5039](b5039-audit-omits-spare-copies.md): `server audit` left spare copies out
+- [B5040](b5040-nothing-new-over-a-retraction.md): "Nothing new" over a retraction that was never on the screen
+- [B5041](b5041-locked-follows-hide-a-correction.md): locked follows hid a correction, and a story opened under another feed's title
+- [B5042](b5042-merged-cells-and-links.md): previews give a merged cell to one row, and drop links' addresses (open)
+- [B5043](b5043-wrapped-link-saves-everything.md): a wrapped link saved the whole publication
+- [B5044](b5044-mp3s-play-from-the-wrong-place.md): MP3s of speech, or of varying rate, play minutes from where they say (open)
+- [B5045](b5045-sound-films-stop.md): sound WebM films stop or are called damaged (open)
+- [B5046](b5046-false-costs-during-a-hold.md): costs and times ignore a hold (open)
+- [B5047](b5047-kept-saves.md): kept saves lose progress, come twice, or cannot be deleted (open)
+- [B5048](b5048-persian-digits.md): fields for numbers refused Persian and Arabic digits
+- [B5050](b5050-slow-disks-fail-publishes.md): three slow disks of 30 failed publishes
+- [B5051](b5051-another-index-pays-again.md): after an upgrade, an unfinished folder was paid for again in full
+- [B5052](b5052-keep-trying-gives-up.md): `--keep-trying` gave up, and the page never went on with a publish
+- [B5053](b5053-a-hold-that-falls-back.md): a hold that fell back failed the publish under way
+- [B5054](b5054-posts-and-cleaned-files-pay-twice.md): a post from two homes, or a cleaned file after a restart, costs more than it said (open)
+- [B5055](b5055-offline-for-two-minutes.md): a publish that began offline failed after 120 s, and said 60
+- [B5060](b5060-a-bad-line-changes-guards.md): on a line that is slow or drops out, a client keeps changing guard (open)
+- [B5061](b5061-many-fetches-in-a-visit.md): over 50 fetches at once get a fraction of a visit (open)
+- [B5062](b5062-stories-wait-behind-fetches.md): beside many fetches a story does not arrive, or does not open (open)
+- [B5063](b5063-a-visit-starves-the-lane.md): a client's own visit starves `field` or `desk` (open)
+- [B5064](b5064-a-hold-on-the-stated-line.md): on the line that the guide names, a hold is given up as it begins (open)
+- [B5065](b5065-killed-publishes-keep-the-lane.md): killed publishes go on using the lane (open)
+- [B5066](b5066-waiting-fetches-use-up-descriptors.md): with 1,024 open files allowed, fetches that should wait fail (open)
+- [B5067](b5067-slow-steady-fetches-in-a-raid.md): the slowest steady fetch in a raid may be slower than on 0.7 (open)
+- [B5220](b5220-status-overrates-savings.md): holders overrated what repair could have on a plan
+- [B5221](b5221-flapping-leaves-surplus.md): a holder that kept dropping out left surplus copies for a day
+- [B5260](b5260-a-crowd-kept-the-middles.md): one address kept the middles full through other guards
+- [B5261](b5261-visits-openings-were-not-booked.md): visits' openings were not booked
+- [B5280 and B5281](b5280-trimmed-films-in-some-browsers.md): what is left of B5031
+- [B5300](b5300-a-wrong-clock-dates-a-post.md): couriers with a wrong clock gave a confirmed post their date
+- [B5301](b5301-a-wrong-clock-strands-a-closing.md): with a courier's clock wrong, a failed `feed close` lost a confirmed post
+- [B5320](b5320-cancelled-save-delivers.md): a cancelled save replaced its output later
+- [B5321](b5321-exclude-two-stars.md): `--exclude` left out only some of what `**` or `{,x}` names
+- [B5322](b5322-exclude-completed-path.md): `--exclude` with the path that a shell completes fitted nothing
+- [B5323](b5323-pipe-retry-gives-tail.md): an app's retry of a pipe gave a key for its tail
+- [B5324](b5324-paused-lists-hang-fetches.md): a few paused lists hung every fetch
+- [B5325](b5325-stored-mailbox-called-damaged.md): a mailbox that a zip holds uncompressed was called damaged
+- [B5326](b5326-no-worker-publishes-pass.md): an app with no worker published a pass that stood in a PDF
+- [B5327](b5327-backup-ends-claim.md): an app that copied its own home lost its claim
+- [B5328](b5328-app-pipe-burns-allowance.md): an app's pipe that did not fit spent its allowance
+- [B5329](b5329-old-proxys-password.md): an app sent one proxy's password to another
+- [B5330](b5330-failing-proxy-not-named.md): a failing proxy was not named
+- [B5331](b5331-app-books-no-visit.md): an app without `maintain` booked no visits
+- [B5332](b5332-batch-corrects-twice.md): one step of posts could repeat a post or hide a correction
+- [B5340](b5340-a-wrong-date-stops-publishes.md): one steward with a wrong date stopped publishes, and `steward status` passed
+- [B5341](b5341-a-restored-home-keeps-the-salt.md): after a home is restored, a redacted file's key can confirm what was taken out (open)
+- [B5342](b5342-old-disks-lose-spare-copies.md): spare copies that went with an old disk were not given again
+- [B5343](b5343-apply-drops-a-waiting-zone.md): the next `server apply` dropped a waiting change of zone
+- [B5344](b5344-approve-replaces-a-waiting-vote.md): `steward approve` replaced the steward's own waiting vote
+- [B5345](b5345-second-move-is-called-off-early.md): a move that replaced another was called off 30 days after the first
+- [B5346](b5346-a-fast-clock-spoils-a-backup.md): the backup of a home whose clock was months ahead had no allowance in the next period
+- [B5360](b5360-runs-share-a-child.md): one run of a command was judged by another's exit status
+- [B5380](b5380-a-record-in-the-cache-alone.md): a receipt could rest on a record that was only in the cache
+- [B5381](b5381-a-seal-finds-no-stand-in.md): a publish that had fitted was told "full" when a disk was lost during its seals
+- [B5400, B5403](b5400-a-holder-that-is-ahead-alone.md): a holder that ran ahead alone said for days that it owed copies
+- [B5401](b5401-dead-founders-stop-a-growth.md): three founders that died during a step kept all others waiting for three days
+- [B5402](b5402-old-clients-list-waiting-guards.md): a client on 0.8 keeps waiting guards on its list (open)
+- [B5404, B5405](b5404-revoked-and-then-restarted.md): keepers that restarted just after a revocation restored nothing, and said that all was well
+- [B5406](b5406-late-starters-skip-the-steps.md): servers that first run long after their admission skip the steps (open)
+- [B5420](b5420-a-saved-folder-with-another-index.md): a folder that was saved with an earlier index, and whose key was lost, was paid for again
+- [B5421](b5421-a-closing-across-versions.md): `feed close` blamed a dead client when the running one was 0.8
+- [B5422](b5422-an-edit-passed-for-a-new-index.md): beside a checkpoint of 0.7 or 0.8, an edit of the last file passed for a new index
+- [B5440](b5440-advice-unmutes-a-voice.md): the advice on hidden footage made a hidden voice audible
+- [B5441](b5441-two-stars-fit-folders-above.md): `--exclude '**draft**'` fitted the folders above the source
+- [B5442](b5442-clean-passes-over-empty-files.md): `clean FOLDER` passed over an empty file in silence
+- [B5443, B5444 and B5445](b5443-links-at-line-breaks.md): three faults in the fix for changed links
+- [B5446](b5446-a-fragmented-films-trimmed-end.md): the page plays the trimmed end of a fragmented film that also begins between key frames (open)
+- [B5447](b5447-coordinates-in-an-mp3.md): `publish --yes` says nothing of coordinates in an MP3's tag (open)
+- [B5448](b5448-a-clean-copy-keeps-the-time-of-day.md): a clean copy keeps a film's start time if it is under a day (open)
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)

@@ -6,6 +6,6 @@
 
 **Fix.** `**` crosses a slash wherever it stands, as the manual says, and empty alternatives count.
 
-**Cost.** A pattern may fit a whole path, so `**draft**` now leaves out everything in a folder that lies below `drafts/`. The summary lists what is left out. `--allow-keys-in` reads its patterns in the same way.
+**Cost.** It caused [B5441](b5441-two-stars-fit-folders-above.md). `--allow-keys-in` reads its patterns in the same way.
 
 **Test.** `excludes::tests::b5321_…`.

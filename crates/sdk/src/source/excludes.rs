@@ -49,10 +49,13 @@ impl Excludes {
             return Vec::new();
         }
         let inside = path.strip_prefix(root).ok().map(|it| Path::new("/").join(it));
-        let starts = [path.parent(), Some(root), root.parent()].into_iter().flatten();
-        let spellings = starts.filter_map(|start| path.strip_prefix(start).ok());
-        let spellings = spellings.chain([path]).chain(inside.as_deref());
-        let mut fitting = Vec::from_iter(spellings.flat_map(|it| self.fits(&it.to_string_lossy())));
+        let after = |start: Option<&Path>| path.strip_prefix(start?).ok();
+        let fits = |spelling: &Path| self.fits(&spelling.to_string_lossy());
+        let within = [after(path.parent()), after(Some(root)), inside.as_deref()];
+        let mut fitting = Vec::from_iter(within.into_iter().flatten().flat_map(fits));
+        // Only a path can name the folders above. `**draft**` must not fit all of `drafts/leak`.
+        let from_above = after(root.parent()).into_iter().chain([path]).flat_map(fits);
+        fitting.extend(from_above.filter(|pattern| pattern.contains(is_separator)));
         for (start, folder) in self.starts() {
             if let Ok(rest) = path.strip_prefix(folder) {
                 let as_typed = format!("{start}{}", rest.to_string_lossy());
@@ -203,5 +206,11 @@ mod tests {
         assert!(fits("a**z", "ab/c/yz") && fits("{a/**.txt,b}", "a/c/d.txt"));
         assert!(!fits("a/**.txt", "b/a.txt") && !fits("a/*?*", "a/b/c") && !fits(r"a\**", "a*/b"));
         assert!(fits("*.doc{,x}", "a.doc") && fits("*.doc{,x}", "a.docx"));
+    }
+
+    #[test]
+    fn b5441_a_pattern_with_no_slash_does_not_fit_the_folders_above() {
+        assert!(!fits("**home**", "a/b.txt") && !fits("**leak**", "a/b.txt"));
+        assert!(fits("**leak**", "leaks/b.txt") && fits("**/home/leak/a", "a"));
     }
 }
