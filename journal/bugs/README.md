@@ -844,7 +844,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5442](b5442-clean-passes-over-empty-files.md): `clean FOLDER` passed over an empty file in silence
 - [B5443, B5444 and B5445](b5443-links-at-line-breaks.md): three faults in the fix for changed links
 - [B5446](b5446-a-fragmented-films-trimmed-end.md): the page plays the trimmed end of a fragmented film that also begins between key frames (open)
-- [B5447](b5447-coordinates-in-an-mp3.md): `publish --yes` says nothing of coordinates in an MP3's tag (open)
+- [B5447](b5447-coordinates-in-an-mp3.md): `publish --yes` said nothing of coordinates in an MP3's tag
 - [B5448](b5448-a-clean-copy-keeps-the-time-of-day.md): a clean copy keeps a film's start time if it is under a day (open)
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB

@@ -351,16 +351,25 @@ mod tests {
         }
     }
 
-    /// A kill loses what the system has taken in, and the process has not read.
     #[tokio::test(start_paused = true)]
     async fn b1820_nor_do_they_if_each_kill_loses_full_buffers() {
-        const BUFFER_BYTES: usize = 128 << 10;
+        keeps_the_limit_if_each_kill_loses(128 << 10).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "B1820:")]
+    async fn known_bug_b1820_nor_if_a_large_publish_has_filled_many_buffers() {
+        keeps_the_limit_if_each_kill_loses(6 << 20).await;
+    }
+
+    /// A kill loses what the system has taken in, and the process has not read.
+    async fn keeps_the_limit_if_each_kill_loses(unread_bytes: usize) {
         let (began, mut received) = (Instant::now(), 0);
         while began.elapsed() < MONTH {
             let (quota, times) = (Arc::new(Quota::monthly([LIMIT; 2])), RefCell::default());
             let _killed = timeout(4 * HOUR, be_greedy(quota, RECEIVED, &times)).await;
             let pieces = times.into_inner().len();
-            received += pieces * PIECE + pieces.min(1) * BUFFER_BYTES;
+            received += pieces * PIECE + pieces.min(1) * unread_bytes;
         }
         assert!(received as u64 <= LIMIT, "B1820: {received} bytes came in");
     }

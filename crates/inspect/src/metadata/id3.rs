@@ -83,7 +83,8 @@ fn frame(id: &str, mut body: Input, version: u8, scan: &mut Scan) -> Result {
         "TXXX" | "TXX" => {
             let encoding = body.be(1)?;
             let name = first_string(&mut body, encoding)?;
-            scan.field(&name, &string(body, encoding)?);
+            // Writers may end the value with a NUL, which would spoil its last number.
+            scan.field(&name, string(body, encoding)?.trim_end_matches('\0'));
         }
         // A language, a description, then the text.
         "COMM" | "COM" | "USLT" | "ULT" => {

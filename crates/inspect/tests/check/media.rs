@@ -127,6 +127,7 @@ fn coordinates_are_a_position_under_any_name() {
     for (name, value) in [("location", "10.5, -20.5"), ("location-eng", "+10.5000+020.5000/")] {
         assert_eq!(found(name, value), ["GPS position"], "{name}");
     }
+    assert_eq!(found("location", "48.8584,2.2945\0"), ["GPS position"], "B5447");
     assert_eq!(found("location", "Dock 10.5"), ["place"]);
     assert!(!found("gain", "-10.5, -20.5").contains(&"GPS position"));
 }

@@ -282,12 +282,12 @@ fn reply_times_do_not_show_what_was_just_read() {
 
 #[test]
 fn reply_times_show_nothing_whether_or_not_holders_keep_to_a_bandwidth() {
-    for bandwidth in [None, Some(500_000), Some(3_000_000)] {
+    in_parallel([None, Some(500_000), Some(3_000_000)], |&bandwidth| {
         let setting = Setting { bandwidth, ..settings().pop().unwrap() };
-        let aucs = measure(&setting, 1..3, 60, false);
+        let aucs = measure(&setting, 1..3, 400, false);
         report(&setting, &aucs);
         assert!(aucs.iter().all(Auc::is_chance), "{bandwidth:?}");
-    }
+    });
 }
 
 #[test]

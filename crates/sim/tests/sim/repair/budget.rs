@@ -131,15 +131,18 @@ fn a_block_that_stays_at_one_copy_raises_an_alarm_until_it_has_another() {
 
 #[test]
 fn two_servers_of_one_operator_do_not_second_each_other() {
+    // Once the others can decode a stripe, its further columns are free.
+    crate::in_parallel([DATA_COLUMNS, COLUMNS], |it| charges_two_servers_of_one_operator(*it));
+}
+
+fn charges_two_servers_of_one_operator(columns: usize) {
     World::run(6, async |world| {
         let plan = ClusterSpec { operators: Some([2, 4]), ..Default::default() };
         let (cluster, mut rng) = (settled(&world, plan).await, world.rng());
         let pair = [&cluster.servers[1], &cluster.servers[7]];
         assert_eq!(pair[0].member.operator, pair[1].member.operator);
         for stripe in (0..6).map(|_| Stripe::padded(&[], &rng.random())) {
-            // With any more columns, the others could decode the stripe, and those would be free.
-            let columns = 0..DATA_COLUMNS as u8;
-            let blocks = Vec::from_iter(columns.map(|it| stripe.block(it, Stamp::NONE)));
+            let blocks = Vec::from_iter((0..columns as u8).map(|it| stripe.block(it, Stamp::NONE)));
             pair.iter().for_each(|it| it.store().put(&blocks).unwrap());
         }
         // So that offers wait in line, and meet there.

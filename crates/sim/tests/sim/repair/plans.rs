@@ -93,17 +93,26 @@ fn b5004_so_is_a_tenth_that_comes_back_with_old_disks() {
 
 #[test]
 fn b5004_so_is_a_tenth_that_was_revoked_before_the_others_restarted() {
+    // A start leaves calls no savings. At a lower rate, one block would outlast their timeouts.
+    repairs_a_revoked_tenth_after_restarts(4);
+}
+
+#[test]
+#[should_panic]
+fn known_bug_k16_so_it_is_with_a_port_that_is_far_over_the_plan() {
+    repairs_a_revoked_tenth_after_restarts(14);
+}
+
+fn repairs_a_revoked_tenth_after_restarts(port_times: u64) {
     World::run(1, async |world| {
-        // A start leaves calls no savings. At a lower rate, one block would outlast their timeouts.
-        let cluster = on_plans_with(&world, A_WEEK, 4).await;
+        let cluster = on_plans_with(&world, A_WEEK, port_times).await;
         for holder in &cluster.servers[1..3] {
             holder.kill();
             assert_eq!(cluster.order(Order::Revoke(holder.id())).await, 3);
         }
         sleep(PROMPT / 3).await;
         Vec::from_iter(cluster.running()).into_iter().for_each(SimServer::restart);
-        // The first sweep takes as long as it does at full size.
-        heals_within(&cluster, P4 / TIMES + PROMPT).await;
+        heals_within(&cluster, P4 / TIMES).await;
     });
 }
 

@@ -441,10 +441,9 @@ fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
 
 /// B551 must get no worse. One seed says little: the fullest holder keeps 17 to 36 of its 40 slots.
 #[test]
-fn on_average_a_long_flood_leaves_half_of_the_reserve_and_few_blocks_short() {
+fn one_flood_for_all_holders_leaves_the_reserve_even_where_0_7_has_filled_them() {
     let outcomes = crate::in_parallel(13..18, |seed| after_a_flood_of(P4 / 6, LEFT_BY_0_7, *seed));
-    let (free, short) = outcomes.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-    assert!(free >= 20 * outcomes.len() && short <= 3 * outcomes.len(), "{outcomes:?}");
+    assert!(outcomes.iter().all(|(least, short)| *least >= 40 && *short == 0), "{outcomes:?}");
 }
 
 #[test]
@@ -473,14 +472,18 @@ fn known_bug_b551_nor_in_a_network_that_an_older_version_has_filled() {
 
 #[test]
 fn b551_nor_does_a_flood_that_outlasts_every_deadline_leave_a_saved_block_short() {
-    let (least, short) = after_a_flood_of(P4 + P4 / 6, LEFT_BY_PUBLISHES, 15);
-    assert!(least >= 40 && short == 0, "{least} free slots, and {short} blocks short");
+    let flood =
+        |parts: &usize| after_a_flood_and_restarts(P4 + P4 / 6, LEFT_BY_PUBLISHES, 15, 0, *parts);
+    let outcomes = crate::in_parallel([1, 7], flood);
+    assert!(outcomes.iter().all(|(least, short)| *least >= 40 && *short == 0), "{outcomes:?}");
 }
 
 #[test]
 fn b551_nor_do_restarts_of_the_holders_renew_its_allowance() {
-    let (least, short) = after_a_flood_and_restarts(P4 / 6, LEFT_BY_PUBLISHES, 16, 4, 1);
-    assert!(least >= 40 && short == 0, "{least} free slots, and {short} blocks short");
+    let flood =
+        |parts: &usize| after_a_flood_and_restarts(P4 / 6, LEFT_BY_PUBLISHES, 16, 4, *parts);
+    let outcomes = crate::in_parallel([1, 7], flood);
+    assert!(outcomes.iter().all(|(least, short)| *least >= 40 && *short == 0), "{outcomes:?}");
 }
 
 #[test]
