@@ -19,7 +19,7 @@ By reading, the charge does not govern the fullest holder: a block is charged wh
 
 **Next to try.** Keep the last part of the reserve for first and second copies, whoever brings them.
 
-**Tests.** `rogues::known_bug_b551_…`. `on_average_a_long_flood_leaves_half_of_the_reserve_and_few_blocks_short` passes, and holds today's floor.
+**Tests.** `rogues::known_bug_b551_…`. `one_flood_for_all_holders_leaves_the_reserve_…` passes, and holds today's floor.
 
 ## With publishes stopping at 55%
 

@@ -98,7 +98,7 @@ fn b5004_so_is_a_tenth_that_was_revoked_before_the_others_restarted() {
 }
 
 #[test]
-#[should_panic]
+#[should_panic(expected = "blocks are short after")]
 fn known_bug_k16_so_it_is_with_a_port_that_is_far_over_the_plan() {
     repairs_a_revoked_tenth_after_restarts(14);
 }

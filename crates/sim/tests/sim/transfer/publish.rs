@@ -348,7 +348,7 @@ fn an_empty_network_must_be_seeded_first() {
 /// while the other is being replaced.
 #[test]
 fn a_stocked_desk_publishes_a_megabyte_without_downloading() {
-    let runs = crate::in_parallel(7..19, |seed| {
+    let runs = crate::in_parallel(7..67, |seed| {
         World::run(*seed, async |world| {
             let rig = Rig::new(&world, 16, 582);
             let (publisher, mut times) = (rig.publisher(Lane::Desk).await, Vec::new());
