@@ -59,3 +59,18 @@ B5440's script was also copied, with the new advice. That copy was not found, so
 |---|---|
 | `visits::plans` | They run under the real count of packets |
 | `packaged.py`, `publishing.py`, and the end-to-end tests of the page and of `clean` | Each checks more |
+
+## What was done about it
+
+These changes came after that reading.
+
+- **Restored:** `two_servers_of_one_operator_…` runs 16 and 24 columns, and wants 16 charged. The two `b551_…` tests run both floods, and the old scene wants 40 slots and no block short on each seed. B1820 has an expected failure again. The revoked tenth has 120 s, and the ratio of 14 is an expected failure under K16.
+- **Listed in the README, and still without an expected failure:** FILM1, OPS18, SPARE4, C8, PUB16 and R14.
+- **Not yet restored:** the plant `ForgetsNotices`, and the wait for the status after a start.
+
+Two statistical tests failed once other changes had shifted their draws. Each now takes more samples, with the same rule.
+
+| Test | Failure | Evidence | Change |
+|---|---|---|---|
+| `reply_times_show_nothing_whether_or_not_…` | The trained score was 0.322, below chance | With random labels that score fails 5 times in 300, where its margin assumes 1 in 1,000. With 90 trials another bandwidth failed (0.660), and with 120 none. With 400, all 24 scores lie between 0.487 and 0.530 | 400 trials a seed, not 60, so the limit is 0.067 from a half, not 0.175. It still fails by chance about once in 20 shifts of the draws |
+| `a_stocked_desk_publishes_a_megabyte_…` | 5 of 12 seeds were prompt, and it wants half | Of 192 seeds, 124 are prompt, and 117 on 0.8. The mean times are 6.83 and 3.17 s, and 6.84 and 3.18 on 0.8. Each version fails 2 of 16 runs of 12 seeds | 60 seeds, the old 12 among them |
