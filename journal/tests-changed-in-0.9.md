@@ -64,7 +64,8 @@ B5440's script was also copied, with the new advice. That copy was not found, so
 
 These changes came after that reading.
 
-- **Restored:** `two_servers_of_one_operator_…` runs 16 and 24 columns, and wants 16 charged. The two `b551_…` tests run both floods, and the old scene wants 40 slots and no block short on each seed. B1820 has an expected failure again. The revoked tenth has 120 s, and the ratio of 14 is an expected failure under K16.
+- **Restored:** The two `b551_…` tests run both floods, and the old scene wants 40 slots and no block short on each seed. B1820 has an expected failure again. The revoked tenth has 120 s, and the ratio of 14 is an expected failure under K16.
+- **A changed claim:** `two_servers_of_one_operator_…` runs 16 and 24 columns, and wants 16 of each stripe charged. 0.8 wanted 24 charged or decoded, but since B5002 the rest are free.
 - **Listed in the README, and still without an expected failure:** FILM1, OPS18, SPARE4, C8, PUB16 and R14.
 - **Not yet restored:** the plant `ForgetsNotices`, and the wait for the status after a start.
 
@@ -72,5 +73,7 @@ Two statistical tests failed once other changes had shifted their draws. Each no
 
 | Test | Failure | Evidence | Change |
 |---|---|---|---|
-| `reply_times_show_nothing_whether_or_not_…` | The trained score was 0.322, below chance | With random labels that score fails 5 times in 300, where its margin assumes 1 in 1,000. With 90 trials another bandwidth failed (0.660), and with 120 none. With 400, all 24 scores lie between 0.487 and 0.530 | 400 trials a seed, not 60, so the limit is 0.067 from a half, not 0.175. It still fails by chance about once in 20 shifts of the draws |
+| `reply_times_show_nothing_whether_or_not_…` | The trained score was 0.322, below chance | With random labels that score fails 5 times in 300, where its margin assumes 1 in 1,000. With 90 trials another bandwidth failed (0.660), and with 120 none. With 400, all 24 scores lie between 0.487 and 0.530 | 400 trials a seed, not 60, so the limit is 0.067 from a half, not 0.175. By inference, it still fails by chance about once in 20 shifts of the draws |
 | `a_stocked_desk_publishes_a_megabyte_…` | 5 of 12 seeds were prompt, and it wants half | Of 192 seeds, 124 are prompt, and 117 on 0.8. The mean times are 6.83 and 3.17 s, and 6.84 and 3.18 on 0.8. Each version fails 2 of 16 runs of 12 seeds | 60 seeds, the old 12 among them |
+
+Another model, which wrote none of this, read these changes and the logs, and ran nothing. It found them stricter or as strict, but for the changed claim. It also found B5460 and B5461, and that the comment on `one_flood_for_all_holders_…` still gives the old figures.

@@ -23,3 +23,5 @@ Buffers also grow past 128 KiB. It was not kept. A file would not do either, sin
 ## B772: slow reading in place of a refusal
 
 This breaks no promise. The month's limit holds, and a courier passes over a holder that has not signed in 2.5 s. A refusal would save nothing, as the block has come in by then. It is now a limit in the volunteers' guide.
+
+`known_bug_b1820_…` shows what is left, with 6 MiB for each kill, of which a start pays for one.
