@@ -89,16 +89,19 @@ impl Holder {
         is_allowed.then_some(()).ok_or(Refusal::Malformed)
     }
 
-    /// Whether a rightful holder of the block is silent, and publishes have no room left in this
-    /// house. A seal's copy is then the one that repair would bring here anyway, and refusing it
-    /// would fail a publish whose upload had fitted.
+    /// Whether this server stands in for a silent holder of its own house, where publishes have no
+    /// room left. A seal's copy is then the one that repair would bring here anyway, and refusing
+    /// it would fail a publish whose upload had fitted.
     async fn is_last_stand_in(&self, roster: &Roster, position: u64) -> bool {
-        if self.room(Space::Publish) > 0 || !self.is_shut_out(roster, position).await {
+        let rightful = Vec::from_iter(placement::holders(roster.ring(), position));
+        if self.room(Space::Publish) > 0 || rightful.iter().any(|it| it.id() == self.node.id) {
             return false;
         }
-        let rightful = placement::holders(roster.ring(), position).into_iter();
-        let words = rightful.map(|it| self.node.peers.call(&it.contact, &FreeRoom, ROOM_CALL_MAX));
-        join_all(Vec::from_iter(words)).await.iter().any(Result::is_err)
+        let neighbours = rightful.iter().filter(|it| Some(it.house) == self.node.house());
+        let words =
+            neighbours.map(|it| self.node.peers.call(&it.contact, &FreeRoom, ROOM_CALL_MAX));
+        let is_one_silent = join_all(Vec::from_iter(words)).await.iter().any(Result::is_err);
+        is_one_silent && self.is_shut_out(roster, position).await
     }
 
     /// Whether no candidate in this house has room for the block, and repair could put it here.
