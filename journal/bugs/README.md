@@ -846,8 +846,9 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5446](b5446-a-fragmented-films-trimmed-end.md): the page plays the trimmed end of a fragmented film that also begins between key frames (open)
 - [B5447](b5447-coordinates-in-an-mp3.md): `publish --yes` said nothing of coordinates in an MP3's tag
 - [B5448](b5448-a-clean-copy-keeps-the-time-of-day.md): a clean copy keeps a film's start time if it is under a day (open)
-- [B5460](b5460-a-seal-passes-the-limit-too-easily.md): a seal's copy can pass the limit for publishes whenever any holder is slow (open)
+- [B5460](b5460-a-seal-passes-the-limit-too-easily.md): a seal's copy could pass the limit for publishes whenever any holder was slow (fixed in part)
 - [B5461](b5461-two-stars-after-a-slash-fit-folders-above.md): `**/draft**` still fits the folders above the source (open)
+- [B5462](b5462-a-large-raided-file-can-be-late.md): among six raids at once, a file of 2 MB can fail to come within a minute (open)
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)

@@ -6,8 +6,8 @@
 
 **Options.** With 900 slots the test passes, but that hides the fault.
 
-**Fix.** A seal's copy may use the room that repair uses, if no candidate in its house has room for a publish and one of the block's rightful holders does not answer. The upload itself is still held to the limit.
+**Fix.** A seal's copy may use the room that repair uses, if no candidate in its house has room for a publish and it stands in for a rightful holder of that house that does not answer. The upload itself is still held to the limit.
 
-**Not tried.** A second reader found the condition too wide ([B5460](b5460-a-seal-passes-the-limit-too-easily.md)). No tester has tried to store past the limit with it, for instance with a holder that is silent on purpose.
+**Not tried.** A second reader found the first condition too wide ([B5460](b5460-a-seal-passes-the-limit-too-easily.md)). No tester has tried to store past the limit with it, for instance with a holder that is silent on purpose.
 
 **Test.** The same, unchanged. It failed before the fix.

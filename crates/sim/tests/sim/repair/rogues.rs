@@ -439,7 +439,7 @@ fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
     assert_eq!(after_a_flood_of(6 * ClusterSpec::default().grace, LEFT_BY_0_7, 13).1, 0);
 }
 
-/// B551 must get no worse. One seed says little: the fullest holder keeps 17 to 36 of its 40 slots.
+/// B551 must get no worse.
 #[test]
 fn one_flood_for_all_holders_leaves_the_reserve_even_where_0_7_has_filled_them() {
     let outcomes = crate::in_parallel(13..18, |seed| after_a_flood_of(P4 / 6, LEFT_BY_0_7, *seed));
