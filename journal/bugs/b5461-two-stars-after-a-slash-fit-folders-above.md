@@ -1,7 +1,13 @@
-# B5461: `**/draft**` still fits the folders above the source (open)
+# B5461: `**/draft**` still fitted the folders above the source
 
-**Found by** a second reader, a model, from reading [B5441's fix](b5441-two-stars-fit-folders-above.md). It was not reproduced, and has no test. 0.8 was right.
+**Found by** a second reader, a model, from reading [B5441's fix](b5441-two-stars-fit-folders-above.md). 0.8 was right.
 
-**Cause.** That fix spares only patterns with no slash. `**/draft**` fits the whole path of every file in `drafts/leak`. `--allow-keys-in` shares the matcher, so there it allows keys in all of them.
+**Cause.** That fix spared only patterns with no slash. `**/draft**` fitted the whole path of every file in `drafts/leak`. `--allow-keys-in` shares the matcher, so there it allowed keys in all of them. `**/drafts/**` did the same, in 0.8 too.
 
-**To try.** Match the two spellings that begin above the source with the library's own expression, in which `**` inside a name stops at a slash. That replaces B5441's filter. Check that `leak/a/**.txt` and `/home/leak/**.txt` still cross slashes inside the source.
+**Fix.** One rule replaces B5441's filter, and goes by the match, not by the pattern's spelling. The slash between the source and its entries must be spelled by the pattern, or be crossed by its first `**`, with nothing or a path before that. A later `**` never crosses it, so a name that a pattern looks for is not found above the source.
+
+We first meant to let `**` stop at a slash wherever a spelling begins above the source. That would have published what `leak/a/**.txt` names, which was B5321.
+
+**Cost.** `--exclude '**/drafts/**'` no longer leaves out all of a source that lies somewhere under `drafts`.
+
+**Tests.** `excludes::tests::b5461_…`. The first fails without the fix.

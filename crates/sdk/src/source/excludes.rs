@@ -15,6 +15,7 @@ use super::SourceError;
 /// A pattern may fit an entry's name, its path inside the folder, that path after the folder's own
 /// name, its whole path, or any path that leads to it from the current folder. `*` stops at a slash,
 /// and `**` does not. `?` and a class fit one letter, with its accents.
+/// A folder above the source counts only where the pattern leads through it: see [`leads_inside`].
 #[derive(Clone, Default)]
 pub struct Excludes {
     patterns: Vec<String>,
@@ -23,6 +24,8 @@ pub struct Excludes {
     /// Each start of a pattern that names a folder on the disk, and where that folder really is.
     starts: OnceLock<Vec<(String, PathBuf)>>,
     globs: RegexSet,
+    /// The same, one by one. Each has a group for each of its `**`.
+    each_glob: Vec<Regex>,
     /// For each pattern, what fits it in some code page. `None` if that is too long to compile.
     loosened: OnceLock<Vec<Option<Regex>>>,
 }
@@ -36,11 +39,12 @@ impl Excludes {
         for pattern in &patterns {
             let mut glob = GlobBuilder::new(pattern);
             let glob = glob.literal_separator(true).empty_alternates(true).build()?;
-            // The library reads `**` inside a name as two single stars.
-            globs.push(over_letters(&glob).replace("[^/]*[^/]*", ".*"));
+            globs.push(with_double_stars_grouped(&over_letters(&glob)));
         }
+        let each_glob = globs.iter().map(|it| Regex::new(it)).collect::<Result<_, _>>();
+        let each_glob = each_glob.map_err(|_| SourceError::LongPatterns)?;
         let globs = RegexSet::new(globs).map_err(|_| SourceError::LongPatterns)?;
-        Ok(Self { patterns, typed, starts: OnceLock::new(), globs, loosened: OnceLock::new() })
+        Ok(Self { patterns, typed, globs, each_glob, ..Self::default() })
     }
 
     /// The patterns that fit `path`, in the folder `root`.
@@ -48,28 +52,36 @@ impl Excludes {
         if self.patterns.is_empty() {
             return Vec::new();
         }
-        let inside = path.strip_prefix(root).ok().map(|it| Path::new("/").join(it));
         let after = |start: Option<&Path>| path.strip_prefix(start?).ok();
-        let fits = |spelling: &Path| self.fits(&spelling.to_string_lossy());
-        let within = [after(path.parent()), after(Some(root)), inside.as_deref()];
-        let mut fitting = Vec::from_iter(within.into_iter().flatten().flat_map(fits));
-        // Only a path can name the folders above. `**draft**` must not fit all of `drafts/leak`.
-        let from_above = after(root.parent()).into_iter().chain([path]).flat_map(fits);
-        fitting.extend(from_above.filter(|pattern| pattern.contains(is_separator)));
+        let inside = after(Some(root));
+        // A source that is one file has only its name.
+        let depth = inside.map_or(0, |it| it.components().count()).max(1);
+        let from_top = inside.map(|it| Path::new("/").join(it));
+        let spellings =
+            [after(path.parent()), inside, from_top.as_deref(), after(root.parent()), Some(path)];
+        let fits = |spelling: &Path| self.fits(&spelling.to_string_lossy(), depth);
+        let mut fitting = Vec::from_iter(spellings.into_iter().flatten().flat_map(fits));
         for (start, folder) in self.starts() {
             if let Ok(rest) = path.strip_prefix(folder) {
                 let as_typed = format!("{start}{}", rest.to_string_lossy());
-                fitting.extend(self.fits(&as_typed).filter(|it| it.starts_with(start)));
+                let fits = self.fits(&as_typed, depth).into_iter();
+                fitting.extend(fits.filter(|it| it.starts_with(start)));
             }
         }
         fitting
     }
 
-    fn fits<'a>(&'a self, spelling: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+    /// The last `depth` names of `spelling` lie inside the source.
+    fn fits(&self, spelling: &str, depth: usize) -> Vec<&str> {
         let spelling: String = spelling.nfc().collect();
         let literal = self.patterns().position(|it| as_name(it) == spelling);
-        let globs = self.globs.matches(&spelling.replace(MAIN_SEPARATOR, "/"));
-        globs.into_iter().chain(literal).map(|number| &self.patterns[number][..])
+        let spelling = spelling.replace(MAIN_SEPARATOR, "/");
+        let edge = spelling.rmatch_indices('/').nth(depth - 1).map(|(at, _)| at);
+        let is_meant = |number: &usize| {
+            edge.is_none_or(|edge| leads_inside(&self.each_glob[*number], &spelling, edge))
+        };
+        let globs = self.globs.matches(&spelling).into_iter().filter(is_meant);
+        globs.chain(literal).map(|number| &self.patterns[number][..]).collect()
     }
 
     /// Each ends with its slash. The first call reads the disk.
@@ -112,6 +124,31 @@ impl Excludes {
             |it: &&str| it.rsplit('/').next().is_some_and(|it| it.contains(|c| c != '*'));
         starts.filter(names_one).filter_map(|it| Self::new(&[it.into()]).ok())
     }
+}
+
+/// Whether `glob` fits `path` as a way into the source, which begins after the slash at `edge`.
+///
+/// `/home/**.txt` and `**/leak/**.txt` are such ways. `**/draft**`, `**/drafts/**` and `draft**`
+/// only look for a name. Finding it above the source would make them fit every entry.
+fn leads_inside(glob: &Regex, path: &str, edge: usize) -> bool {
+    let Some(found) = glob.captures(path) else { return false };
+    let mut double_stars = found.iter().skip(1).flatten().enumerate();
+    match double_stars.find(|(_, stars)| stars.range().contains(&edge)) {
+        // The pattern spells that slash itself.
+        None => true,
+        // What comes before them is nothing, or a path.
+        Some((0, stars)) => stars.start() == 0 || path[..stars.start()].contains('/'),
+        Some(_) => false,
+    }
+}
+
+/// Makes a group of each `**` in the library's expression, which takes as much as it can.
+fn with_double_stars_grouped(glob: &str) -> String {
+    // The library reads `**` inside a name as two single stars.
+    glob.replace("[^/]*[^/]*", ".*")
+        .replace(".*", "(.*)")
+        .replace("(?:/?|(.*)/)", "((?:.*/)?)")
+        .replace("(?:/|/(.*)/)", "/((?:.*/)?)")
 }
 
 /// Whether a pattern is bare, and so also means what lies inside archives.
@@ -212,5 +249,25 @@ mod tests {
     fn b5441_a_pattern_with_no_slash_does_not_fit_the_folders_above() {
         assert!(!fits("**home**", "a/b.txt") && !fits("**leak**", "a/b.txt"));
         assert!(fits("**leak**", "leaks/b.txt") && fits("**/home/leak/a", "a"));
+    }
+
+    #[test]
+    fn b5461_a_name_that_is_looked_for_is_not_found_above_the_source() {
+        let by_name = ["**/hom**", "/**/hom**", "**/lea**", "**/hom**.txt", "{lea**,x/y}", "lea**"];
+        for pattern in by_name.into_iter().chain(["**/home/**", "/**/home/**/*.txt"]) {
+            assert!(!fits(pattern, "b.txt") && !fits(pattern, "a/b.txt"), "{pattern}");
+        }
+        assert!(fits("**/hom**", "a/homes/b.txt") && fits("**/home/**", "home/b.txt"));
+        let (excludes, file) = (Excludes::new(&["**/hom**".into()]).unwrap(), "/home/b".as_ref());
+        assert!(excludes.fitting(file, file).is_empty());
+    }
+
+    #[test]
+    fn b5461_a_path_into_the_source_still_crosses_slashes() {
+        let through_source = ["leak/a/**.txt", "/home/leak/**.txt", "**/leak/**.txt"];
+        let from_above = ["/home/**.txt", "/home/**/b/**", "/**/leak/**/c.txt", "**/h**/leak/a/**"];
+        for pattern in through_source.into_iter().chain(from_above) {
+            assert!(fits(pattern, "a/b/c.txt") && !fits(pattern, "d/c.md"), "{pattern}");
+        }
     }
 }
