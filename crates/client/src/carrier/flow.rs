@@ -28,7 +28,7 @@ use super::{
 
 /// Tags 1 to this are for small errands. Uploads take the rest, so that no read waits behind one.
 const SMALL_TAGS: u8 = 127;
-/// All fetches share this tag during a publish, which so gets every other turn.
+/// All fetches share this tag beside a publish or news, which so gets every other turn.
 const FETCHES_TAG: FlowTag = 2 * SMALL_TAGS + 1;
 
 /// One transfer's fair share of the lane. Errands that a lost circuit took with it are asked
@@ -328,9 +328,9 @@ impl FlowState {
         *self.last_progress.lock() = now;
     }
 
-    /// The message for a read, while a publish runs or not.
-    pub fn encode_read(&self, read: &Errand, is_publishing: bool) -> Bytes {
-        match is_publishing && self.is_fetch() {
+    /// The message for a read, on a circuit where all fetches count as one or not.
+    pub fn encode_read(&self, read: &Errand, are_fetches_one: bool) -> Bytes {
+        match are_fetches_one && self.is_fetch() {
             true => shelf_net::wire::encode(&(FETCHES_TAG, read)).into(),
             false => self.encode(read, false),
         }

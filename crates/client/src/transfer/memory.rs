@@ -8,6 +8,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Further fetches wait for one of these to end.
 const RUNNING_MAX: usize = 256;
+/// Places beyond those for files that have arrived, which need not wait for the network's work.
+const ARRIVED_MAX: usize = 16;
 const SHARED_BYTES: usize = 64 << 20;
 /// For what is read ahead or kept in all open publications. They may stay open for hours, so this is
 /// apart from what fetches wait for.
@@ -20,6 +22,7 @@ pub(super) type HeldMemory = OwnedSemaphorePermit;
 
 pub(super) struct MemoryPool {
     running: Arc<Semaphore>,
+    arrived: Arc<Semaphore>,
     shared: Arc<Semaphore>,
     early: Arc<Semaphore>,
 }
@@ -36,6 +39,7 @@ impl MemoryPool {
         let semaphore = |permits| Arc::new(Semaphore::new(permits));
         Self {
             running: semaphore(RUNNING_MAX),
+            arrived: semaphore(ARRIVED_MAX),
             shared: semaphore(SHARED_BYTES),
             early: semaphore(EARLY_BYTES),
         }
@@ -46,9 +50,15 @@ impl MemoryPool {
         self.early.clone().try_acquire_many_owned(bytes).ok()
     }
 
-    pub(super) async fn admit(&self) -> FetchMemory {
+    /// Waits for a place for one fetch. `has_arrived` is for a file that is all in memory.
+    pub(super) async fn admit(&self, has_arrived: bool) -> FetchMemory {
+        let place = tokio::select! {
+            biased;
+            place = acquire(&self.running, 1) => place,
+            place = acquire(&self.arrived, 1), if has_arrived => place,
+        };
         FetchMemory {
-            _running: acquire(&self.running, 1).await,
+            _running: place,
             reserve: Arc::new(Semaphore::new(RESERVE_BYTES)),
             shared: self.shared.clone(),
         }

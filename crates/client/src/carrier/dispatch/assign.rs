@@ -21,7 +21,10 @@ use crate::carrier::{
     timing,
 };
 
-/// Smaller slices would need more requests than a reader's uplink carries.
+/// The lane is cut into no more shares than this, and further flows take turns. Each slice costs a
+/// request, and every lane's uplink has room for one in each cell or little more.
+const SHARES_MAX: usize = 10;
+/// On the slowest lanes, a smaller share would be under two cells.
 const AHEAD_BYTES_MIN: usize = 4096;
 /// A fetch that has asked for less than this goes before larger ones.
 const SMALL_FETCH_BYTES: u64 = 64 * 1024;
@@ -54,13 +57,15 @@ impl Dispatcher {
         });
         let reading = self.circuits.values().map(Load::flows).max().unwrap_or(0);
         let waiting = self.queues.values().filter(|queue| !queue.flow.idle).count();
-        let flows = waiting.max(reading).max(1) as u32;
+        let flows = waiting.max(reading).clamp(1, SHARES_MAX) as u32;
         // To any other flow, all fetches together count as one.
         let others = self.queues.values().filter(|it| !it.flow.idle && !it.flow.is_fetch()).count();
         let others = self.circuits.values_mut().map(Load::take_stock).fold(others, usize::max);
         if !self.circuits.values().any(Load::can_stand_in) {
             self.circuits.values_mut().for_each(Load::keep_fetches);
         }
+        let fetches = self.queues.values().filter(|queue| queue.flow.is_fetch()).count();
+        self.circuits.values_mut().for_each(|load| load.waiting_fetches = fetches);
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
             let before = self.turns;
@@ -215,7 +220,7 @@ impl Dispatcher {
             let read = Errand::Read { stripes: stripes.clone(), column: *column, offset, len };
             let slice = Part { range: offset..offset + len, ..part.clone() };
             let may_move = !flow.is_pinned() && !matches!(route, Route::Via(_));
-            load.send(flow, slice, flow.encode_read(&read, load.is_pace_steady), may_move);
+            load.send(flow, slice, flow.encode_read(&read, load.are_fetches_one()), may_move);
             self.note_turn(flow);
             part.range.start += len;
             if part.range.is_empty() {

@@ -43,6 +43,8 @@ pub struct Load {
     pub is_pace_steady: bool,
     /// Whether fetches keep to a visit's circuits.
     pub awaits_visit: bool,
+    /// How many of the client's fetches have more to ask for.
+    pub waiting_fetches: usize,
     lane: Lane,
     opened_at: Instant,
     /// From then on, a new read would find no other in its way at the courier.
@@ -54,8 +56,10 @@ pub struct Load {
     reading: [BTreeMap<Serial, usize>; 2],
     /// The part of that which is for fetches.
     fetching: usize,
-    /// Whether it is bringing a feed's news, which fetches can make way for.
+    /// Whether it is bringing a feed's news.
     brings_news: bool,
+    /// Whether fetches must stay on it in spite of that.
+    keeps_fetches: bool,
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
     /// The distrusts that it has been shunned for, and the age at which that ends.
@@ -136,6 +140,7 @@ impl Load {
         Self {
             is_pace_steady: false,
             awaits_visit: false,
+            waiting_fetches: 0,
             lane: pipe.lane,
             pipe,
             opened_at: Instant::now(),
@@ -146,6 +151,7 @@ impl Load {
             reading: Default::default(),
             fetching: 0,
             brings_news: false,
+            keeps_fetches: false,
             overdue: 0,
             distrusts: 0,
             shuns: 0,
@@ -249,6 +255,7 @@ impl Load {
         self.brings_news =
             matches!(self.pipe.role, CircuitRole::ShortLived | CircuitRole::LongLived)
                 && reads().any(|sent| sent.is_pinned);
+        self.keeps_fetches = false;
         others.len()
     }
 
@@ -259,20 +266,28 @@ impl Load {
 
     /// No other circuit can take the fetches, so the long-lived one does, whatever else it brings.
     pub fn keep_fetches(&mut self) {
-        self.brings_news &= self.pipe.role != CircuitRole::LongLived;
+        self.keeps_fetches = self.pipe.role == CircuitRole::LongLived;
+    }
+
+    /// Whether its courier should give all fetches together one turn, and so leave every other
+    /// to a publish or to news.
+    pub fn are_fetches_one(&self) -> bool {
+        self.is_pace_steady || self.brings_news && self.waiting_fetches > FEW_FLOWS
     }
 
     /// Whether a fetch may ask for more. However many there are, together they ask only so far
     /// ahead, since whatever else is read waits behind them at the courier. News keeps to its circuit
     /// and needs most of it to be in time (R19), so a fetch that has `read` its start keeps to the other.
+    /// So does a crowd of fetches, in which one or another is always at its start.
     pub fn has_room_for_fetch(&self, read: u64) -> bool {
-        let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.is_pace_steady));
+        let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.are_fetches_one()));
         // Short-lived circuits lose time at each change, so a fetch leaves less to them alone.
         let shared = match self.pipe.role {
             CircuitRole::LongLived => BESIDE_NEWS_BYTES * 3 / 2,
             _ => BESIDE_NEWS_BYTES,
         };
-        (!self.brings_news || read < shared)
+        let may_share = read < shared && self.waiting_fetches <= FEW_FLOWS;
+        (!self.brings_news || self.keeps_fetches || may_share)
             && (self.flows() <= FEW_FLOWS
                 || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead))
     }

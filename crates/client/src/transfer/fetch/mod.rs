@@ -32,7 +32,7 @@ pub(super) use self::{
 };
 use super::{
     early::EarlyReads,
-    memory::MemoryPool,
+    memory::{FetchMemory, MemoryPool},
     progress::Progress,
     reading::Reading,
     session::{Session, Trouble},
@@ -128,7 +128,7 @@ impl Publication {
 
     /// Whether all of it was fetched ahead, so that reading it asks nothing of the network.
     pub fn has_arrived(&self) -> bool {
-        self.opened.origin.prefetched.as_ref().is_some_and(|prefetched| prefetched.is_whole())
+        self.opened.origin.has_arrived()
     }
 
     /// The verified bytes of `range`, in order. What lies past the end is left out.
@@ -202,7 +202,7 @@ impl Publication {
     }
 
     pub(super) async fn open(origin: Origin, key: &FileKey) -> Result<Self, FetchError> {
-        let _running = origin.memory.admit().await;
+        let _running = origin.admit().await;
         let early = origin.early.clone();
         Self::read_head(&origin.session(), origin, key, early.as_deref()).await
     }
@@ -221,7 +221,7 @@ impl Publication {
         sink: Arc<dyn Sink>,
         progress: &Progress,
     ) -> Result<Self, FetchError> {
-        let memory = origin.memory.admit().await;
+        let memory = origin.admit().await;
         let session = origin.session();
         // The whole root stack is asked for before the head says what is in it, so a memo takes
         // one round trip. A resumed fetch may have most of it already.
@@ -262,12 +262,20 @@ impl Publication {
 
     async fn job(&self) -> Arc<Job> {
         let origin = &self.opened.origin;
-        let memory = origin.memory.admit().await;
+        let memory = origin.admit().await;
         Job::new(self.clone(), origin.session(), memory, origin.early.clone())
     }
 }
 
 impl Origin {
+    fn has_arrived(&self) -> bool {
+        self.prefetched.as_ref().is_some_and(|prefetched| prefetched.is_whole())
+    }
+
+    async fn admit(&self) -> FetchMemory {
+        self.memory.admit(self.has_arrived()).await
+    }
+
     pub(super) fn session(&self) -> Session {
         let mut session = Session::new(&self.carrier);
         session.flow = self.background.clone().unwrap_or_else(|| self.carrier.visit_flow());

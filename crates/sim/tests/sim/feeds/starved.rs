@@ -182,25 +182,85 @@ fn known_bug_b2523_a_larger_one_comes_in_the_end() {
     story_beside_a_fetch(1_100_000, false, 200);
 }
 
+/// A reader that has just begun to follow a story of `size`, the key of a large file, and the story's.
+async fn reader_of_a_story(
+    world: &World,
+    size: usize,
+    is_front_page: bool,
+) -> (Cluster, User, [FileKey; 2]) {
+    let (cluster, feed) = (start(world, 18), new_feed(world, "Lantern"));
+    let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+    let (big, story) =
+        (reporter.publish(world, 8 << 20).await, reporter.publish(world, size).await);
+    let posted = reporter.post(&feed, "News", &story).await;
+    reporter.client.machine.kill();
+    let reader = User::reader(&cluster).await;
+    reader.wait_for_release(posted).await;
+    match is_front_page {
+        true => _ = cluster.order(Order::FrontPage(Some(feed.address().to_bytes().into()))).await,
+        false => reader.follow(&feed),
+    }
+    (cluster, reader, [big, story])
+}
+
 fn story_beside_a_fetch(size: usize, is_front_page: bool, seconds: u32) {
     World::run(3, async |world| {
-        let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
-        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
-        let (big, story) =
-            (reporter.publish(&world, 8 << 20).await, reporter.publish(&world, size).await);
-        let posted = reporter.post(&feed, "News", &story).await;
-        reporter.client.machine.kill();
-        let reader = User::reader(&cluster).await;
-        reader.wait_for_release(posted).await;
-        match is_front_page {
-            true => {
-                _ = cluster.order(Order::FrontPage(Some(feed.address().to_bytes().into()))).await
-            }
-            false => reader.follow(&feed),
-        }
+        let (_cluster, reader, [big, _]) = reader_of_a_story(&world, size, is_front_page).await;
         assert!(timeout(seconds * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
         assert!(reader.ready().len() == 1, "only its title has come");
+    });
+}
+
+/// The last of these crowds leaves no place among the fetches that run.
+#[test]
+fn b5062_a_story_arrives_and_opens_beside_any_number_of_fetches() {
+    crate::in_parallel([(40, false), (200, false), (200, true), (300, false)], |&case| {
+        World::run(3, async |world| {
+            let (fetches, is_front_page) = case;
+            let (_cluster, reader, [big, story]) =
+                reader_of_a_story(&world, 200_000, is_front_page).await;
+            let news = async {
+                wait_for("the story", 78 * SECOND, || reader.ready().len() == 1).await;
+                let opened = timeout(SECOND, reader.client.fetch_bytes(&story)).await;
+                assert_eq!(opened.expect("it does not open").unwrap().len(), 200_000);
+            };
+            tokio::select! {
+                biased;
+                _ = join_all((0..fetches).map(|_| reader.client.fetch_bytes(&big))) => {
+                    unreachable!("they take far longer")
+                }
+                () = news => {}
+            }
+        });
+    });
+}
+
+/// The followed feed has one circuit, so the fetches must share the other with the front page.
+#[test]
+fn b5062_a_crowd_of_fetches_counts_as_one_beside_the_front_page() {
+    World::run(3, async |world| {
+        let (cluster, feeds) = (start(&world, 18), [(); 2].map(|()| new_feed(&world, "Lantern")));
+        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+        let big = reporter.publish(&world, 8 << 20).await;
+        let (long, short) =
+            (reporter.publish(&world, 950_000).await, reporter.publish(&world, 200_000).await);
+        reporter.post(&feeds[0], "Followed", &long).await;
+        let posted = reporter.post(&feeds[1], "Front page", &short).await;
+        reporter.client.machine.kill();
+        let reader = User::reader(&cluster).await;
+        reader.wait_for_release(posted).await;
+        reader.follow(&feeds[0]);
+        cluster.order(Order::FrontPage(Some(feeds[1].address().to_bytes().into()))).await;
+        let is_ready = || reader.ready().iter().any(|it| it.key == short);
+        tokio::select! {
+            biased;
+            _ = join_all((0..200).map(|_| reader.client.fetch_bytes(&big))) => {
+                unreachable!("they take far longer")
+            }
+            // A quarter of the lane brings it in 25 s.
+            _ = wait_for("the front page's story", 60 * SECOND, is_ready) => {}
+        }
     });
 }
 

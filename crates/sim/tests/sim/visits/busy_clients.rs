@@ -7,18 +7,31 @@ use tokio::time::{sleep, timeout};
 use super::*;
 
 #[test]
-#[should_panic(expected = "B5061:")]
-fn known_bug_b5061_many_fetches_at_once_get_most_of_a_visits_rate() {
-    World::run(1, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec { slots: 500, ..ClusterSpec::default() });
-        let document = Document::publish(&cluster, 100_000).await;
-        let client = visit(&cluster, Lane::Reader).await;
-        sleep(seconds(130.0)).await;
-        let floor =
-            (200 * document.content.len()) as f64 / step(&client).unwrap().down_rate() as f64;
-        let all = join_all((0..200).map(|_| client.fetch_bytes(&document.key)));
-        let outcome = timeout(seconds(1.5 * floor), all).await;
-        assert!(outcome.is_ok_and(|it| it.iter().all(Result::is_ok)), "B5061: not in {floor:.0} s");
+fn b5061_many_fetches_at_once_get_most_of_a_visits_rate() {
+    // The lane, the visit's age, whether its links are long, and how many fetches of what size.
+    let cases = [
+        (Lane::Reader, 130.0, false, 200, 100_000),
+        (Lane::Reader, 150.0, true, 200, 100_000),
+        (Lane::Reader, 150.0, true, 60, 500_000),
+        (Lane::Reader, 150.0, true, 600, 30_000),
+        (Lane::Reader, 10.0, true, 250, 100_000),
+        (Lane::Pocket, 30.0, true, 60, 30_000),
+    ];
+    crate::in_parallel(cases, |&(lane, age, is_wide, fetches, bytes)| {
+        World::run(1, async |world| {
+            let spec = ClusterSpec { slots: 500, ..ClusterSpec::default() };
+            let cluster = Cluster::start(&world, spec);
+            let document = Document::publish(&cluster, bytes).await;
+            if is_wide {
+                go_wide(&world);
+            }
+            let client = visit(&cluster, lane).await;
+            sleep(seconds(age)).await;
+            let floor = (fetches * bytes) as f64 / step(&client).unwrap().down_rate() as f64;
+            let waits = join_all((0..fetches).map(|_| document.wait(&client))).await;
+            let took = waits.into_iter().max().unwrap().as_secs_f64();
+            assert!(took < 1.5 * floor, "B5061: {took:.0} s in place of {floor:.0}");
+        });
     });
 }
 
