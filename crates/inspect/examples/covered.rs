@@ -10,7 +10,8 @@ fn main() -> io::Result<()> {
         let covered =
             Vec::from_iter(report.details.iter().filter(|it| it.kind == Kind::CoveredText));
         let doubts = report.unread.iter().filter(|it| it.reason == Reason::NotDrawn).count();
-        println!("{path}: {} covered, {doubts} not examined", covered.len());
+        let unshown = report.details.iter().filter(|it| it.kind == Kind::UnshownText).count();
+        println!("{path}: {} covered, {doubts} not examined, {unshown} unshown", covered.len());
         for detail in covered {
             println!("    {}: {}", detail.part, detail.value);
         }

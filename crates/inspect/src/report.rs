@@ -120,6 +120,7 @@ kinds! {
     Folder: Person, "folder path";
     Organisation: Person, "organisation";
     Copyright: Person, "copyright";
+    UnshownText: Other, "words that no page shows";
     Serial: Device, "serial number";
     Computer: Device, "computer or printer";
     Model: Device, "make or model";
@@ -159,7 +160,7 @@ pub enum Reason {
     TooMany,
     /// The check crashed on it, or ran out of time or memory.
     BrokeOff,
-    /// A page could not be drawn in full, so it may have covered text.
+    /// A page could not be drawn in full, or something may or may not cover its text.
     NotDrawn,
 }
 

@@ -42,9 +42,7 @@ pub fn stale<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> Vec<Stal
     if seen.iter().all(|it| kind(it).is_empty()) {
         return Vec::new();
     }
-    let catalog = page.xref().get::<Dict<'_>>(page.xref().root_id());
-    let form = catalog.and_then(|it| it.get::<Dict<'_>>("AcroForm"));
-    let wants_redrawing = form.is_some_and(|it| it.get("NeedAppearances") == Some(true));
+    let wants_redrawing = wants_redrawing(page);
     let scale = 1.0 / f64::from(page.render_dimensions().0);
     let to_page = Affine::scale(scale) * page.initial_transform(true).to_kurbo();
     let pictured = transcriber.annotations(page).words;
@@ -90,7 +88,14 @@ pub fn stale<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> Vec<Stal
     seen.iter().enumerate().filter(|(_, it)| !kind(it).is_empty()).filter_map(judge).collect()
 }
 
-fn rect(annotation: &Dict<'_>) -> Option<Rect> {
+/// Whether viewers are asked to draw each field from its value.
+pub fn wants_redrawing(page: &Page<'_>) -> bool {
+    let catalog = page.xref().get::<Dict<'_>>(page.xref().root_id());
+    let form = catalog.and_then(|it| it.get::<Dict<'_>>("AcroForm"));
+    form.is_some_and(|it| it.get("NeedAppearances") == Some(true))
+}
+
+pub fn rect(annotation: &Dict<'_>) -> Option<Rect> {
     let object::Rect { x0, y0, x1, y1 } = annotation.get("Rect")?;
     Some(Rect::new(x0, y0, x1, y1).abs())
 }

@@ -5,6 +5,7 @@
 
 mod annotations;
 mod arrived;
+mod beside;
 mod blending;
 mod borders;
 pub mod colour;
@@ -34,9 +35,10 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     annotations::Note,
     arrived::{Texts, read_arrived},
+    beside::{Aside, texts_beside_pages},
     render::{WIDTH_MAX, draw},
     strings::decode_string,
-    text::{Covered, Examiner, Text, Transcriber, Word},
+    text::{Covered, Examiner, Gallery, ShownWords, Text, Transcriber, Word},
     whole::{PageText, read_whole},
     worker::{WORKER_COMMAND, Worker, serve, work},
 };

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 
 use hayro::{
     hayro_syntax::{
-        Pdf,
         object::{Array, Dict, Name, Object},
         page::Page,
     },
@@ -13,7 +12,7 @@ use hayro::{
 use serde::{Deserialize, Serialize};
 use shelf_format::passages::BREAK_LINE;
 
-use crate::{Error, Text, Transcriber, annotations, content, fields, text};
+use crate::{Error, Text, Transcriber, annotations, content, fields, text, texts_beside_pages};
 
 /// A scan may bear a stamp or a page number in real text.
 const STAMP_WORDS_MAX: usize = 20;
@@ -23,7 +22,6 @@ const BANDS_MIN: u32 = 4;
 const SYMBOLS_MAX: usize = 8;
 /// So many small filled curves may be a few lines of text that was turned into outlines.
 const CURVES_MAX: usize = 2000;
-const NODES_MAX: usize = 200_000;
 /// The annotations that hold nothing but their picture and their strings.
 const PLAIN_NOTES: &str = "Text Link FreeText Line Square Circle Polygon PolyLine Highlight Underline \
     Squiggly StrikeOut Stamp Caret Ink Popup Widget PrinterMark TrapNet Watermark Redact";
@@ -42,7 +40,9 @@ pub fn read_whole(file: Vec<u8>, mut take: impl FnMut(&str)) -> Result<bool, Err
         has_text |= !text.readings.is_empty();
         take(&text.readings);
     }
-    Ok(strings(&pdf, &catalog, &mut take) && is_whole && has_text)
+    let (texts, are_all) = texts_beside_pages(&pdf);
+    take(&Vec::from_iter(texts.into_iter().map(|(_, text)| text)).join("\n\n"));
+    Ok(are_all && is_whole && has_text)
 }
 
 /// A page's words and notes.
@@ -130,35 +130,6 @@ fn are_parts_known(page: &Page<'_>) -> bool {
             kind.is_some_and(|kind| PLAIN_NOTES.split(' ').any(|it| it == kind.as_str()))
         })
         && !page.raw().contains_key("AF")
-}
-
-/// Passes on the title, the bookmarks, and all fields and comments, whether they are shown or not.
-fn strings(pdf: &Pdf, catalog: &Dict<'_>, take: &mut impl FnMut(&str)) -> bool {
-    let about = pdf.metadata();
-    let about = [&about.title, &about.subject, &about.keywords, &about.author];
-    let mut texts = Vec::from_iter(about.into_iter().flatten().map(|it| crate::decode_string(it)));
-    let mut nodes = Vec::from_iter(
-        ["Outlines", "AcroForm"].iter().filter_map(|it| catalog.get::<Dict<'_>>(*it)),
-    );
-    let lists = pdf.pages().iter().filter_map(|it| it.raw().get::<Array<'_>>("Annots"));
-    lists.for_each(|list| nodes.extend(list.filter_iter::<Dict<'_>>()));
-    let mut seen = HashSet::new();
-    while let Some(node) = nodes.pop().filter(|_| seen.len() < NODES_MAX) {
-        if !seen.insert(node.data().as_ptr()) {
-            continue;
-        }
-        let is_comment = node.get::<Name<'_>>("Subtype").is_some_and(|it| it.as_str() != "Widget");
-        let keys = ["Title", "Contents", "Subj", "TU", "OverlayText"]
-            .into_iter()
-            .chain(is_comment.then_some("T"));
-        texts.extend(keys.filter_map(|key| annotations::text_of(node.get(key)?)));
-        texts.extend(annotations::entry(&node, true).map(|it| it.text));
-        nodes.extend(["First", "Next"].iter().filter_map(|it| node.get::<Dict<'_>>(*it)));
-        let lists = ["Fields", "Kids"].iter().filter_map(|it| node.get::<Array<'_>>(*it));
-        lists.for_each(|list| nodes.extend(list.filter_iter::<Dict<'_>>()));
-    }
-    take(&texts.join("\n\n"));
-    seen.len() < NODES_MAX
 }
 
 fn with_new_lines(text: &str, other: &str) -> String {

@@ -147,6 +147,7 @@ pub fn warn(source: &Source, out: &mut impl Write) -> io::Result<()> {
     let tally = tally(source, SCREEN_LIST_LINES);
     tally.write_worst(Level::Full, out)?;
     tally.write_fast_videos(Level::Full, out)?;
+    tally.write_unshown(out)?;
     tally.write_unexamined(out)
 }
 

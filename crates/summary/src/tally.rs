@@ -36,6 +36,8 @@ const WORST: [(Kind, &str, &str); 3] = [
     ),
 ];
 
+const PARTLY_CHECKED: &str = "Only partly checked, so they may hold more";
+
 /// The shortest summary shows values of this many further kinds, and counts the others.
 const KINDS_WITH_VALUES: usize = 3;
 
@@ -89,7 +91,9 @@ pub struct Tally {
     partial: List,
     not_checked: List,
     unreadable: List,
+    /// The files in which a limit, a failure or a doubt has cut the check short.
     unexamined: List,
+    otherwise_partial: List,
     /// The videos that need more than a visit carries.
     pub fast_videos: List,
 }
@@ -107,6 +111,7 @@ impl Tally {
             not_checked: list(),
             unreadable: list(),
             unexamined: list(),
+            otherwise_partial: list(),
             fast_videos: list(),
         }
     }
@@ -126,6 +131,8 @@ impl Tally {
         };
         if report.unread.iter().any(stops_examining) {
             self.unexamined.push(name.into());
+        } else if report.coverage() == Coverage::Partial {
+            self.otherwise_partial.push(name.into());
         }
         if let Some(rate) = report.video_rate.filter(|rate| *rate > videos::visit_rate()) {
             self.fast_videos.push(format!("{name} ({})", videos::megabits(rate)));
@@ -136,6 +143,7 @@ impl Tally {
             let kind = details[0].kind;
             let values_max = match kind.topic() {
                 Topic::Covered | Topic::Location | Topic::Person => self.lines_max,
+                Topic::Other if kind == Kind::UnshownText => self.lines_max,
                 Topic::Device | Topic::Other => self.lines_max.div_ceil(4),
             };
             let tally = self.kinds.entry(kind).or_default();
@@ -185,11 +193,20 @@ impl Tally {
         writeln!(out, "{}", videos::next_step())
     }
 
-    /// Writes the files in which a limit or a failure has cut the check short.
+    /// Writes the words that only a search shows, if they are not among the worst.
+    pub fn write_unshown(&self, out: &mut impl Write) -> io::Result<()> {
+        let Some(tally) = self.kinds.get(&Kind::UnshownText) else { return Ok(()) };
+        writeln!(out, "Readers can search for these:")?;
+        tally.write(Kind::UnshownText, Level::Full, out)
+    }
+
+    /// Writes the files that were only partly checked. First come those that may have the worst.
     pub fn write_unexamined(&self, out: &mut impl Write) -> io::Result<()> {
         let count = files(self.unexamined.count);
         let heading = format!("Not fully examined for covered text or positions ({count})");
-        self.unexamined.write_under(&heading, Level::Full, out)
+        self.unexamined.write_under(&heading, Level::Full, out)?;
+        let heading = format!("{PARTLY_CHECKED} ({})", files(self.otherwise_partial.count));
+        self.otherwise_partial.write_under(&heading, Level::Brief, out)
     }
 
     /// Writes the other details, then the files that may hold more.
@@ -213,7 +230,7 @@ impl Tally {
             writeln!(out, "  Also: {}", counted.join(", "))?;
         }
         for (heading, list) in [
-            ("Only partly checked, so they may hold more", &self.partial),
+            (PARTLY_CHECKED, &self.partial),
             ("Formats not checked", &self.not_checked),
             ("Could not be read", &self.unreadable),
         ] {

@@ -5,11 +5,12 @@ use shelf_inspect::{Coverage, Kind, Reason};
 use crate::{build::*, report};
 
 /// In Courier of 10 points, `Orlov` lies between 130 and 160.
-const LINE: &str = "BT /F 10 Tf 100 700 Td (Paid Orlov today) Tj ET";
-const BOX: &str = "129 696 32 13 re";
-const FRAME: &str = "/Rect[129 696 161 709]";
-const OVER_BOX: &str = "32 0 0 13 129 696 cm";
-const OVER_PAGE: &str = "400 0 0 800 0 0 cm";
+pub const LINE: &str = "BT /F 10 Tf 100 700 Td (Paid Orlov today) Tj ET";
+pub const BOX: &str = "129 696 32 13 re";
+const CELL: &str = "100 699 96 9 re";
+pub const FRAME: &str = "/Rect[129 696 161 709]";
+pub const OVER_BOX: &str = "32 0 0 13 129 696 cm";
+pub const OVER_PAGE: &str = "400 0 0 800 0 0 cm";
 
 pub fn covered(file: &[u8]) -> Vec<String> {
     let details = report(file).details.into_iter();
@@ -17,7 +18,7 @@ pub fn covered(file: &[u8]) -> Vec<String> {
 }
 
 /// One page of 400 by 800 points. `more` has object 5, which the page can draw as `/X`.
-fn page(content: &str, annotations: &str, more: &str) -> Vec<u8> {
+pub fn page(content: &str, annotations: &str, more: &str) -> Vec<u8> {
     let file = format!(
         "%PDF-1.7\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
          2 0 obj<</Type/Pages/Kids[3 0 R]/Count 1>>endobj\n\
@@ -31,7 +32,7 @@ fn page(content: &str, annotations: &str, more: &str) -> Vec<u8> {
     file.into()
 }
 
-fn drawn(content: &str) -> Vec<u8> {
+pub fn drawn(content: &str) -> Vec<u8> {
     page(content, "", "")
 }
 
@@ -48,7 +49,7 @@ fn stamped(keys: &str, content: &str) -> Vec<u8> {
     page(LINE, &format!("<</Subtype/Stamp{FRAME}/AP<</N 5 0 R>>>>"), &form)
 }
 
-fn picture(width: usize, height: usize, grey: impl Fn(usize, usize) -> u8) -> String {
+pub fn picture(width: usize, height: usize, grey: impl Fn(usize, usize) -> u8) -> String {
     let pixels = Vec::from_iter((0..width * height).map(|at| grey(at % width, at / width)));
     let hex = data_encoding::HEXLOWER.encode(&pixels);
     format!(
@@ -59,7 +60,7 @@ fn picture(width: usize, height: usize, grey: impl Fn(usize, usize) -> u8) -> St
 }
 
 /// A page with strokes where the line stands, and perhaps a box of one grey over the name.
-fn scan(burnt: Option<u8>) -> String {
+pub fn scan(burnt: Option<u8>) -> String {
     picture(400, 800, |x, y| match burnt {
         Some(grey) if (128..162).contains(&x) && (89..105).contains(&y) => grey,
         _ if (100..196).contains(&x) && (93..100).contains(&y) && x % 3 == 0 => 30,
@@ -129,7 +130,7 @@ fn ordinary_pages_raise_nothing() {
         ("yellow with no picture", annotated("/Subtype/Highlight/C[1 1 0]")),
         ("outline", annotated("/Subtype/Square/C[1 0 0]")),
         ("watermark", drawn(&format!("{watermark} {LINE}"))),
-        ("cut off by its cell", drawn(&format!("0.2 g 0 690 400 30 re f 1 g {BOX} W n {LINE}"))),
+        ("clipped by its cell", drawn(&format!("0.2 g 0 690 400 30 re f 1 g {CELL} W n {LINE}"))),
         ("removed", drawn(&format!("{} {BOX} f", LINE.replace("Orlov", "     ")))),
         ("scan", page(&format!("q {OVER_PAGE} /X Do Q 3 Tr {LINE}"), "", &scan(None))),
         ("text under a scan", page(&format!("{LINE} {OVER_PAGE} /X Do"), "", &scan(None))),
@@ -149,7 +150,7 @@ fn a_page_that_cannot_be_drawn_is_not_checked() {
     }
 }
 
-fn edited(file: Vec<u8>, from: &str, to: &str) -> Vec<u8> {
+pub fn edited(file: Vec<u8>, from: &str, to: &str) -> Vec<u8> {
     String::from_utf8(file).unwrap().replace(from, to).into()
 }
 
@@ -213,13 +214,4 @@ fn text_that_some_page_shows_raises_nothing() {
     ] {
         assert_eq!(covered(&file), [""; 0], "{how}");
     }
-}
-
-#[test]
-#[should_panic(expected = "B5032:")]
-fn known_bug_b5032_a_name_that_only_a_link_still_has_is_found() {
-    let line = "BT /F 10 Tf 100 700 Td (Paid       today) Tj ET";
-    let link = format!("<</Subtype/Link{FRAME}/A<</S/URI/URI(https://example.org/orlov)>>>>");
-    let details = report(&page(&format!("{line} 0 g {BOX} f"), &link, "")).details;
-    assert!(details.iter().any(|it| it.value.contains("orlov")), "B5032: {details:?}");
 }

@@ -9,6 +9,7 @@ mod hidden_media;
 mod limits;
 mod media;
 mod spellings;
+mod unshown;
 
 use std::io::Cursor;
 

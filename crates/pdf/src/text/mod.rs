@@ -15,7 +15,7 @@ mod strays;
 
 use std::sync::LazyLock;
 
-pub use covered::{Covered, Examiner};
+pub use covered::{Covered, Examiner, Gallery, ShownWords};
 use hayro::{
     hayro_interpret::{
         Context, InterpreterCache, InterpreterSettings, RenderContent, TransformExt, interpret,

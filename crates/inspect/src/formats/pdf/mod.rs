@@ -102,6 +102,8 @@ struct Document {
     files: BTreeMap<u64, &'static str>,
     /// Streams that show text, which cannot be read without its fonts.
     text_streams: BTreeSet<u64>,
+    /// The pictures of every revision.
+    pictures: Vec<covered::Stored>,
     /// For each end marker that is not the last, how many bytes follow it.
     earlier_ends: Vec<u64>,
     /// The objects that trailers name as the document's information.
@@ -177,7 +179,8 @@ impl Document {
 
     /// Searches the text of every revision, the newest first.
     fn text(&self, input: Input, scan: &mut Scan) -> Result {
-        if self.plain_streams.is_empty() {
+        // With no drawing there is nothing to search, but bookmarks and fields may be indexed.
+        if self.plain_streams.is_empty() && scan.seeks_secrets() {
             return Ok(());
         }
         let mut pages = Pages::default();
@@ -191,7 +194,7 @@ impl Document {
         }
         // This takes longest, so it comes last.
         match open(input, input.len())? {
-            Some(pdf) => covered::scan(&pdf, pages.left_over, scan),
+            Some(pdf) => covered::scan(&pdf, pages.left_over, &self.pictures, scan),
             None if !pages.streams.is_empty() => scan.unread("", Reason::NotDrawn),
             None => {}
         }
@@ -219,7 +222,7 @@ impl Document {
         self.resolve(scan);
         let mut pages = Pages::default();
         pages.scan(&pdf, false, scan);
-        covered::scan(&pdf, pages.left_over, scan);
+        covered::scan(&pdf, pages.left_over, &self.pictures, scan);
         Ok(())
     }
 

@@ -61,13 +61,14 @@ impl Pages {
             };
             if let Some(first) = streams.first() {
                 let name = format!("object {}", first.obj_id().obj_number);
-                let former = is(&dict, "Type", "Page").then(|| "removed page".into());
+                let is_page = is(&dict, "Type", "Page");
+                let former = Some(if is_page { "removed page" } else { "unused drawing" }.into());
                 scan.part(&name, |scan| self.text(&streams, &dict, former, &mut transcriber, scan));
             }
         }
     }
 
-    /// `former` names a page that the last revision may lack.
+    /// `former` names a page or drawing that the last revision may not show.
     fn text<'a>(
         &mut self,
         streams: &[Stream<'a>],

@@ -4,13 +4,15 @@ use std::sync::LazyLock;
 
 use flate2::read::ZlibDecoder;
 use regex::bytes::Regex;
+use shelf_pdf::Gallery;
 use shelf_pdf::syntax::{
     object::{Dict, Object, Stream},
     reader::{Reader, ReaderContext, ReaderExt},
 };
 
 use super::{
-    Document,
+    Document, FILE_BYTES_MAX,
+    covered::Stored,
     tokens::{self, Token, is},
 };
 use crate::{
@@ -21,6 +23,8 @@ use crate::{
     sweep,
 };
 
+/// In pixels. A smaller picture shows no word and no face.
+const PICTURE_SIDE_MIN: u64 = 8;
 const FILTERS_MAX: usize = 4;
 const PACKED_OBJECTS_MAX: u64 = 100_000;
 
@@ -62,6 +66,9 @@ pub fn scan(
         && filters
             .last()
             .is_none_or(|(last, _)| !matches!(&**last, "DCTDecode" | "JPXDecode" | "?"));
+    if is_image && !scan.seeks_secrets() {
+        note_picture(document, object, dict, body)?;
+    }
     if !is_file && (is_font || is_pixels || is(dict, "Type", "XRef")) {
         return Ok(());
     }
@@ -95,6 +102,22 @@ pub fn scan(
             Ok(())
         }
     })
+}
+
+/// Remembers a picture, to see later whether a page shows it.
+fn note_picture(document: &mut Document, object: u64, dict: &Dict, body: Input) -> Result {
+    // A side that is given in another object may be any.
+    let size = ["Width", "Height"].map(|key| size(dict, key).ok());
+    if size.iter().flatten().any(|side| *side < PICTURE_SIDE_MIN) {
+        return Ok(());
+    }
+    if body.len() > FILE_BYTES_MAX {
+        return Err(TooLarge);
+    }
+    document.note(0)?;
+    let fingerprint = Gallery::fingerprint(&body.copied()?);
+    document.pictures.push(Stored { object, fingerprint, size: size[0].zip(size[1]) });
+    Ok(())
 }
 
 /// A filter that is named in another object is called `?`.

@@ -1,11 +1,20 @@
-//! Finds text that a page holds but does not show, as under a box that was meant to remove it.
+//! Finds what a page holds but does not show, as under a box that was meant to remove it.
 //!
-//! There are too many ways to cover a word to list them. So the page is drawn, and each letter
-//! that something may hide is looked for in the picture. `journal/covered-text.md` has the trials.
+//! There are too many ways to hide a word to list them. So the page is drawn, and each letter and
+//! picture that something may hide is looked for in it. What is seen to show is kept, for the
+//! file's other words and pictures to be compared with. `journal/covered-text.md` has the trials.
 
+mod annotated;
+mod gallery;
 mod marks;
+mod outlines;
+mod passages;
+mod patches;
+mod pictures;
+mod samples;
 mod sight;
 mod strata;
+mod words;
 
 use std::sync::{
     Arc,
@@ -20,14 +29,16 @@ use hayro::{
     vello_cpu::{Pixmap, color::palette::css::WHITE},
 };
 
+pub use self::{gallery::Gallery, words::ShownWords};
 use self::{
+    passages::{is_writing, passages, spell},
+    pictures::{Comparer, Suspect},
     sight::Sight,
-    strata::{Recorder, Trace},
+    strata::{Recorder, Strata, Trace},
 };
 use super::{
-    Transcriber, accents, joined,
+    Transcriber,
     letters::{Letter, Letters},
-    lines,
     spacing::is_unspaced,
 };
 use crate::content;
@@ -36,11 +47,10 @@ use crate::content;
 const PIXELS_PER_POINT: f32 = 1.5;
 /// A larger page is drawn more coarsely.
 const SIDE_PIXELS_MAX: f32 = 2600.0;
-/// The fewest letters in a row that count, unless they lie under black. Fewer are mostly a
-/// typesetter's spacers, or specks that a scanner's program took for letters.
-const LETTERS_MIN: usize = 3;
 /// In units of the font's size. A recognised word's letters share its width, and none is so wide.
 const RECOGNISED_WIDTH_MAX: f64 = 1.0;
+/// In points. Smaller text passes for a speck or a line.
+const READABLE_SIZE_MIN: f64 = 1.0;
 
 /// What examining one page has shown.
 #[derive(Debug, Default)]
@@ -49,7 +59,17 @@ pub struct Covered {
     pub passages: Vec<String>,
     /// Each stretch that is cropped away. Another page may show it.
     pub cropped: Vec<String>,
-    /// Whether some of the page could not be drawn, so that it may hide more.
+    /// Each stretch that is too small to see, or was never meant to be drawn. The same goes.
+    pub invisible: Vec<String>,
+    /// Where the links lead that lie on a black bar, or on nothing.
+    pub lost_links: Vec<String>,
+    /// Whether most of what it says is known, which a scan's or a nameless font's text is not.
+    pub is_read: bool,
+    /// Whether some of `passages` are a scan's recognised words.
+    pub has_covered_scan: bool,
+    /// Whether it has a black bar that nothing shows on, as a redaction leaves.
+    pub has_bar: bool,
+    /// Whether some of the page could not be drawn or judged, so that it may hide more.
     pub is_doubtful: bool,
     /// Whether it had to be drawn, which takes far longer than reading it.
     pub was_drawn: bool,
@@ -58,6 +78,10 @@ pub struct Covered {
 /// Examines the pages of one document. Like a [`Transcriber`], it belongs in a confined process.
 #[derive(Default)]
 pub struct Examiner<'a> {
+    /// The words that the pages so far show.
+    pub words: ShownWords,
+    /// The pictures that they draw.
+    pub gallery: Gallery,
     transcriber: Transcriber<'a>,
     cache: RenderCache<'a>,
     sight: Sight,
@@ -72,66 +96,141 @@ enum Look {
     Unseen,
     /// Under black, or marked for removal. That is no accident.
     Blacked,
+    Cropped,
+    Invisible,
+    /// Something lies over it, and the picture cannot tell whether it shows.
+    Unknown,
+}
+
+/// The looks of a letter that is in view, and yet hidden.
+const HIDDEN: [Look; 2] = [Look::Unseen, Look::Blacked];
+
+impl Look {
+    fn is_seen(self) -> bool {
+        matches!(self, Self::Shown | Self::Neutral | Self::Unknown)
+    }
 }
 
 impl<'a> Examiner<'a> {
-    /// The text that is covered on `page`.
-    pub fn page(&mut self, page: &'a Page<'a>) -> Covered {
+    /// What is covered on `page`, which has this `index`.
+    pub fn page(&mut self, index: usize, page: &'a Page<'a>) -> Covered {
+        self.examine(index, page).unwrap_or(Covered { is_doubtful: true, ..Covered::default() })
+    }
+
+    /// `None` if the page is past a limit.
+    fn examine(&mut self, index: usize, page: &'a Page<'a>) -> Option<Covered> {
         let (width, height) = page.render_dimensions();
         let scale = PIXELS_PER_POINT.min(SIDE_PIXELS_MAX / width.max(height));
-        let Some((letters, traces)) = self.record(page) else {
-            return Covered { is_doubtful: true, ..Covered::default() };
-        };
-        if letters.is_empty() {
-            return Covered::default();
-        }
+        let to_points = page.initial_transform(true).to_kurbo();
+        let strata = self.record(page, to_points)?;
+        let Strata { letters, traces, patches, pictures, claims } = &strata;
 
-        let mut is_doubtful = content::is_broken(page);
-        let picture = traces.iter().any(Trace::may_be_hidden).then(|| {
+        let marks = marks::of(page, letters.len() + pictures::points_max(pictures))?;
+        let from_points = to_points.inverse();
+        let is_marked = |point: Point| marks.iter().any(|it| it.covers(from_points * point));
+        let any_marks = (!marks.is_empty()).then_some(&is_marked as &dyn Fn(Point) -> bool);
+        let suspects = pictures::suspects(pictures, patches, any_marks, &mut self.gallery);
+        let mut is_doubtful = suspects.is_none() || content::is_broken(page);
+        let suspects = suspects.unwrap_or_default();
+
+        let is_open = |(letter, trace): (_, &Trace)| is_writing(letter) && trace.may_be_hidden();
+        let must_draw =
+            letters.iter().zip(traces).any(is_open) || suspects.iter().any(Suspect::is_overpainted);
+        let picture = must_draw.then(|| {
             let (picture, is_incomplete) = self.draw(page, scale);
             is_doubtful |= is_incomplete;
             picture
         });
-        let Some(marks) = marks::of(page, letters.len()) else {
-            return Covered { is_doubtful: true, ..Covered::default() };
-        };
-        let from_points = page.initial_transform(true).to_kurbo().inverse();
-        let is_marked = |middle: Point| marks.iter().any(|it| it.covers(from_points * middle));
-        let look = |(letter, trace): (&Letter, &Trace)| {
-            if !is_writing(letter) || trace.is_recognised && is_misread_box(letter) {
-                Look::Neutral
-            } else if is_marked(trace.middle) {
-                Look::Blacked
-            } else if let Some(picture) = picture.as_ref().filter(|_| trace.may_be_hidden()) {
-                self.sight.look(trace, picture, scale.into())
-            } else {
-                Look::Shown
+        let drawn = picture.as_ref().map(|it| (it, f64::from(scale)));
+        is_doubtful |= !suspects.is_empty() && !self.compare(index, page, &suspects, drawn);
+
+        let look = |(letter, trace)| self.look(letter, trace, &is_marked, drawn);
+        let looks = Vec::from_iter(letters.iter().zip(traces).map(look));
+        let annotated = annotated::of(page, to_points, &strata, &looks, &is_marked);
+        is_doubtful |=
+            annotated.is_none() || !passages(letters, &looks, &[Look::Unknown]).is_empty();
+        let annotated = annotated.unwrap_or_default();
+        let seen = letters.iter().zip(&looks).filter(|(_, look)| look.is_seen());
+        self.words.add(&spell(seen.map(|(letter, _)| letter.clone()).collect()));
+        annotated.shown.iter().for_each(|text| self.words.add(text));
+
+        let unknown = letters.iter().filter(|letter| letter.is_unknown).count();
+        let hidden = passages(letters, &looks, &HIDDEN);
+        let is_of_scan = |(trace, look): (&Trace, _)| trace.is_recognised && HIDDEN.contains(look);
+        Some(Covered {
+            has_covered_scan: !hidden.is_empty() && traces.iter().zip(&looks).any(is_of_scan),
+            passages: hidden,
+            cropped: passages(letters, &looks, &[Look::Cropped]),
+            invisible: [passages(letters, &looks, &[Look::Invisible]), claims.clone()].concat(),
+            lost_links: annotated.lost_links,
+            is_read: 2 * unknown < letters.len() || letters.is_empty() && pictures.is_empty(),
+            has_bar: !marks.is_empty() || annotated.has_bare_bar,
+            is_doubtful,
+            was_drawn: must_draw || !suspects.is_empty(),
+        })
+    }
+
+    /// `drawn` is the page's picture, with its pixels to a point.
+    fn look(
+        &mut self,
+        letter: &Letter,
+        trace: &Trace,
+        is_marked: &dyn Fn(Point) -> bool,
+        drawn: Option<(&Pixmap, f64)>,
+    ) -> Look {
+        if !is_writing(letter) || trace.is_recognised && is_misread_box(letter) {
+            return Look::Neutral;
+        }
+        let look = match drawn {
+            _ if trace.is_cropped => Look::Cropped,
+            _ if is_marked(trace.middle) => Look::Blacked,
+            _ if trace.is_buried && trace.is_under_black => Look::Blacked,
+            _ if trace.is_buried || trace.is_block && !letter.is_unknown => Look::Unseen,
+            Some((picture, scale)) if trace.may_be_hidden() => {
+                self.sight.look(trace, picture, scale)
             }
+            _ => Look::Shown,
         };
-        let looks = Vec::from_iter(letters.iter().zip(&traces).map(look));
-        let cropped = cropped(&letters, &traces);
-        let passages = passages(letters, &looks);
-        Covered { passages, cropped, is_doubtful, was_drawn: picture.is_some() }
+        let stands_for_nothing = trace.is_recognised && !trace.has_ground;
+        let is_invisible = stands_for_nothing || trace.size() < READABLE_SIZE_MIN;
+        if look.is_seen() && is_invisible { Look::Invisible } else { look }
     }
 
-    /// The text of `page` that is not cropped away.
-    pub fn uncropped(&mut self, page: &Page<'a>) -> String {
-        let (letters, traces) = self.record(page).unwrap_or_default();
-        let in_view = letters.into_iter().zip(traces).filter(|(_, trace)| trace.is_in_view());
-        spell(in_view.map(|(letter, _)| (letter, Look::Shown)).collect())
-    }
-
-    /// The page's letters, and how each was painted. `None` if the page is past a limit.
-    fn record(&mut self, page: &Page<'a>) -> Option<(Vec<Letter>, Vec<Trace>)> {
+    /// All that the page paints. `None` if it is past a limit.
+    fn record(&mut self, page: &Page<'a>, to_points: Affine) -> Option<Strata> {
         let (width, height) = page.render_dimensions();
         let to_page = Affine::scale(1.0 / f64::from(width));
-        let to_points = page.initial_transform(true).to_kurbo();
         let sheet = Rect::new(0.0, 0.0, width.into(), height.into());
         let mut context = self.transcriber.context(page.xref(), RenderContent::all());
+        // The index guesses too.
+        self.transcriber.fonts.are_guessed = true;
         let letters = Letters::new(&mut self.transcriber.fonts, to_page * to_points);
-        let mut recorder = Recorder::new(letters, &mut self.sight, to_points, sheet);
+        let (outlines, gallery) = (&mut self.sight.outlines, &mut self.gallery);
+        let mut recorder = Recorder::new(letters, outlines, gallery, to_points, sheet);
         interpret_page(page, &mut context, &mut recorder);
         recorder.finish()
+    }
+
+    /// Tells the gallery what the page hides of `suspects`, and says whether all could be read.
+    fn compare(
+        &mut self,
+        index: usize,
+        page: &Page<'a>,
+        suspects: &[Suspect<'_>],
+        drawn: Option<(&Pixmap, f64)>,
+    ) -> bool {
+        let mut context = self.transcriber.context(page.xref(), RenderContent::all());
+        let gallery = &mut self.gallery;
+        let mut comparer = Comparer {
+            suspects,
+            page: index,
+            drawn,
+            gallery,
+            pictures_so_far: 0,
+            has_failed: false,
+        };
+        interpret_page(page, &mut context, &mut comparer);
+        !comparer.has_failed
     }
 
     /// The page's picture, and whether something had to be left out of it.
@@ -150,75 +249,9 @@ impl<'a> Examiner<'a> {
     }
 }
 
-fn is_writing(letter: &Letter) -> bool {
-    letter.is_unknown || letter.text.contains(char::is_alphanumeric)
-}
-
 /// A box that was blacked before the text was recognised is often taken for a few wide letters.
 fn is_misread_box(letter: &Letter) -> bool {
     let [a, b, c, d, ..] = letter.place.as_coeffs();
     let width_in_sizes = letter.width * a.hypot(b) / c.hypot(d);
     width_in_sizes > RECOGNISED_WIDTH_MAX && !letter.text.starts_with(is_unspaced)
-}
-
-/// What lies beyond the page's edge, and each line that a frame cuts off whole.
-/// A frame that cuts off only a part of a line is mostly a table's cell.
-fn cropped(letters: &[Letter], traces: &[Trace]) -> Vec<String> {
-    if traces.iter().all(Trace::is_in_view) {
-        return Vec::new();
-    }
-    let traced = Vec::from_iter(letters.iter().zip(traces));
-    let mut looks = Vec::new();
-    for line in traced.chunk_by(|one, next| !ends_line(one.0, next.0)) {
-        let is_gone = !line.iter().any(|(letter, trace)| is_writing(letter) && trace.is_in_view());
-        looks.extend(line.iter().map(|(letter, trace)| {
-            if !is_writing(letter) {
-                Look::Neutral
-            } else if is_gone || trace.is_off_page && !trace.is_clipped {
-                Look::Unseen
-            } else {
-                Look::Shown
-            }
-        }));
-    }
-    passages(letters.to_vec(), &looks)
-}
-
-fn ends_line(letter: &Letter, next: &Letter) -> bool {
-    lines::step(letter, next).y.abs() > lines::LINE_GAP
-}
-
-/// Spells each run of hidden letters that is long enough to say something.
-fn passages(letters: Vec<Letter>, looks: &[Look]) -> Vec<String> {
-    let mut runs = vec![Vec::new()];
-    let mut letters = letters.into_iter().zip(looks.iter().copied()).peekable();
-    while let Some((letter, look)) = letters.next() {
-        let ends_line = letters.peek().is_some_and(|(next, _)| ends_line(&letter, next));
-        if let Some(run) = runs.last_mut().filter(|_| look != Look::Shown) {
-            run.push((letter, look));
-        }
-        if (look == Look::Shown || ends_line) && runs.last().is_some_and(|run| !run.is_empty()) {
-            runs.push(Vec::new());
-        }
-    }
-    runs.into_iter().filter(|run| says_something(run)).map(spell).collect()
-}
-
-fn says_something(run: &[(Letter, Look)]) -> bool {
-    let hidden = run.iter().filter(|(_, look)| *look != Look::Neutral);
-    // A name has as few as two ideographs.
-    let weight = |letter: &Letter| if letter.text.starts_with(is_unspaced) { 2 } else { 1 };
-    hidden.clone().any(|(_, look)| *look == Look::Blacked)
-        || hidden.map(|(letter, _)| weight(letter)).sum::<usize>() >= LETTERS_MIN
-}
-
-fn spell(run: Vec<(Letter, Look)>) -> String {
-    let from_first = run.into_iter().skip_while(|(_, look)| *look == Look::Neutral);
-    let mut letters = Vec::from_iter(from_first.map(|(letter, _)| letter));
-    while letters.pop_if(|letter| !is_writing(letter)).is_some() {}
-    for letter in letters.iter_mut().filter(|letter| letter.is_unknown) {
-        letter.text = char::REPLACEMENT_CHARACTER.into();
-    }
-    letters.retain(|letter| !letter.text.is_empty());
-    joined(&lines::words(accents::attached(letters)))
 }

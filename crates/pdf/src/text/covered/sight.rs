@@ -3,21 +3,20 @@
 use std::collections::HashMap;
 
 use hayro::{
-    hayro_interpret::font::OutlineGlyph,
-    kurbo::{Affine, BezPath, Point, Rect, Shape},
+    kurbo::{Affine, Point, Rect},
     vello_cpu::Pixmap,
 };
 
-use super::{Look, strata::Trace};
-use crate::{
-    colour::{Colour, WHITE, distance, is_dark},
-    text::letters::EM,
+use super::{
+    Look,
+    outlines::{Outline, Outlines},
+    samples::{GRAIN, grid, mean, mean_of, median, pixel},
+    strata::Trace,
 };
+use crate::colour::{Colour, WHITE, distance, is_dark};
 
 /// No eye tells colours apart that are this close. A faint watermark is further from its paper.
 const DISTANCE_UNSEEN: u8 = 5;
-/// How far the grain of a scan's paper or ink strays from its colour.
-const GRAIN: u8 = 20;
 /// The share of a blank or blacked place's points that may be specks.
 const SPECKS_SHARE: f64 = 0.04;
 /// A letter that shows is more like its outline than this, where 1 is a perfect likeness.
@@ -38,7 +37,7 @@ const WHOLE_HEIGHT: (f64, f64) = (-0.25, 0.8);
 /// The outlines of a document's glyphs.
 #[derive(Default)]
 pub struct Sight {
-    outlines: HashMap<u128, BezPath>,
+    pub outlines: Outlines,
     samples: HashMap<u128, Samples>,
 }
 
@@ -49,14 +48,6 @@ struct Samples {
 }
 
 impl Sight {
-    /// Keeps a glyph's outline and gives its key, unless it is blank.
-    pub fn learn(&mut self, glyph: &OutlineGlyph) -> Option<u128> {
-        let key = glyph.identifier().glyph_key();
-        let in_sizes = || Affine::scale(1.0 / EM) * glyph.outline();
-        let outline = self.outlines.entry(key).or_insert_with(in_sizes);
-        (!outline.is_empty()).then_some(key)
-    }
-
     /// `picture` has `scale` pixels to a point.
     pub fn look(&mut self, trace: &Trace, picture: &Pixmap, scale: f64) -> Look {
         let to_pixels = Affine::scale(scale) * trace.place;
@@ -65,18 +56,24 @@ impl Sight {
             Vec::from_iter(points.iter().filter_map(|it| pixel(picture, to_pixels * *it)))
         };
         let outline = trace.outline.filter(|_| !trace.is_recognised && size >= SIZE_MIN);
-        let samples = outline.map(|key| {
-            &*self.samples.entry(key).or_insert_with(|| Samples::of(&self.outlines[&key]))
+        let samples = outline.and_then(|key| {
+            let outline = self.outlines.get(key)?;
+            Some(&*self.samples.entry(key).or_insert_with(|| Samples::of(outline)))
         });
         let seen = samples.map(|it| (colours(&it.ink), colours(&it.ground)));
         let Some((ink, ground)) = seen.filter(|it| !it.0.is_empty() && !it.1.is_empty()) else {
-            let between = |(low, high)| colours(&grid(Rect::new(0.0, low, trace.width, high)));
+            let between =
+                |(low, high)| colours(&grid(Rect::new(0.0, low, trace.width, high), GRID));
             let body = between(BODY);
             // On a crooked scan a word may stand beside its ink, with bare paper in its own place.
             let is_on_paper = !body.is_empty() && distance(median(&body), WHITE) < u8::MAX / 2;
             let place =
                 if trace.is_recognised && is_on_paper { between(WHOLE_HEIGHT) } else { body };
-            return look_without_outline(trace, &place, size);
+            return match look_without_outline(trace, &place, size) {
+                // What is written there may be a label, or the cover's own pattern.
+                Look::Shown if trace.is_under_opaque => Look::Unknown,
+                look => look,
+            };
         };
         let (of_ink, of_ground) = (median(&ink), median(&ground));
         if is_dark(of_ink) && is_dark(of_ground) {
@@ -105,7 +102,10 @@ fn look_without_outline(trace: &Trace, place: &[Colour], size: f64) -> Look {
     }
     let is_speck =
         |it: &&Colour| distance(**it, usual) > GRAIN && !(is_dark(usual) && is_dark(**it));
-    if place.iter().filter(is_speck).count() as f64 > SPECKS_SHARE * place.len() as f64 {
+    // A line that runs right through the place is the frame of a box, and no part of a letter.
+    let specks = place.chunks(GRID as usize).map(|row| row.iter().filter(is_speck).count());
+    let specks: usize = specks.filter(|it| !trace.is_recognised || *it < GRID as usize).sum();
+    if specks as f64 > SPECKS_SHARE * place.len() as f64 {
         return Look::Shown;
     }
     if trace.is_recognised {
@@ -118,41 +118,11 @@ fn look_without_outline(trace: &Trace, place: &[Colour], size: f64) -> Look {
 }
 
 impl Samples {
-    fn of(outline: &BezPath) -> Self {
-        let points = grid(outline.bounding_box().inflate(MARGIN, MARGIN));
+    fn of(outline: &Outline) -> Self {
+        let points = grid(outline.frame.inflate(MARGIN, MARGIN), GRID);
         let (ink, ground) = points.into_iter().partition(|point| outline.contains(*point));
         Self { ink, ground }
     }
-}
-
-fn grid(area: Rect) -> Vec<Point> {
-    let share = |step: u32| (f64::from(step) + 0.5) / f64::from(GRID);
-    let point = |column, row| {
-        Point::new(area.x0 + share(column) * area.width(), area.y0 + share(row) * area.height())
-    };
-    (0..GRID).flat_map(|row| (0..GRID).map(move |column| point(column, row))).collect()
-}
-
-fn pixel(picture: &Pixmap, at: Point) -> Option<Colour> {
-    let all = Rect::new(0.0, 0.0, picture.width().into(), picture.height().into());
-    let pixel = all.contains(at).then(|| picture.sample(at.x as u16, at.y as u16))?;
-    Some([pixel.r, pixel.g, pixel.b])
-}
-
-/// `colours` is not empty.
-fn median(colours: &[Colour]) -> Colour {
-    std::array::from_fn(|part| {
-        let mut values = Vec::from_iter(colours.iter().map(|colour| colour[part]));
-        *values.select_nth_unstable(colours.len() / 2).1
-    })
-}
-
-fn mean(colours: &[Colour]) -> Colour {
-    std::array::from_fn(|part| mean_of(colours, part).round() as u8)
-}
-
-fn mean_of(colours: &[Colour], part: usize) -> f64 {
-    colours.iter().map(|colour| f64::from(colour[part])).sum::<f64>() / colours.len() as f64
 }
 
 /// How well being ink foretells a point's colour: the correlation, in the part where it is best.
