@@ -62,3 +62,48 @@ LibreOffice's 117 templates, and 273 copies of them as `.docx`, `.doc`, `.rtf`, 
 Three sources give lines: letters beyond the page's edge or in a line that a clip cuts off whole, the page with every layer on, and the pages of earlier revisions or of none. A line is reported if it has a word, or two in a row, that no page shows. Without that rule every signed file and every sheet that is split in two would raise the warning.
 
 Of the 286 PDFs in Debian's manuals of R and LaTeX, 16 raise it, all as cropped. Those that were read are lines of code that run off the paper. That text is indeed in the file and not on the page, and the file cannot tell it from a crop that moved the page's edge, so it stays a finding. Of 118 other PDFs, 2 raise it: one has a removed page, and one a name in a second line of a frame.
+
+## What the pages show
+
+Testers then got seven more ways past the check (B5032). Each was a place where "not known to be hidden" passed for "shown".
+
+| What changed | What it catches |
+|---|---|
+| The words that are seen to show are kept, and the index's other texts are compared with them | Bookmarks, comments, fields, titles, unused drawings, `ActualText`, and a cell's cut-off end |
+| A Type 3 glyph is traced into an outline, from its paths or its bitmap | Any cover over such a font |
+| Every glyph is paint too, and so are four thin lines or a clip with a hole | Typed squares, hatching |
+| A letter inside an opaque box is hidden, whatever the picture has there, unless it is drawn again | Frames and labels on a scan |
+| A letter with no outline under other opaque paint is unknown | The file is partly checked |
+| Each picture of every revision must be drawn by a page, a pattern or a mask | A scan that a tool replaced and left in the file |
+| Tiles of 5 points are compared between a picture and the page | A box or a crop over a scan with no recognised text |
+
+### What failed
+
+- **Warning of every word that no page shows.** 74 of 183 ordinary PDFs and 30 of 48 exported ones raised it, for titles such as "PowerPoint Presentation" and bookmarks such as "Slide 3". These are now a quieter kind, which `--yes` prints too, in 58 of those 231 files. They raise the warning in a file with a black bar or covered text.
+- **Any contrast under a box.** A properly redacted filing raised it, at the edge of the pixels that were painted out. A tile must now change colour and back.
+
+## Anything in front of an office file's text
+
+The option that was turned down above, reporting every shape, had never been measured. It costs 11 of 230 files, since text flows around most pictures. Two things keep it so low. A slide's placeholders get their places from its layout and master. And a high picture that is tied to no words, or that only grazes a frame, makes the file partly checked.
+
+## False alarms, before and after
+
+The PDFs are a seeded draw from Debian's manuals, py-pdf's samples, and those of Microsoft's `workshop-library` and `MS-4004` course. The office files are from the last two, and LibreOffice's templates. `cargo run --example covered` gives the counts. Each warning is counted as false, though those that were looked at are of text or pixels that really do not show.
+
+| Files | Warned of, before | After | In doubt, before | After |
+|---|---|---|---|---|
+| 183 PDFs | 35 | 44 | 0 | 0 |
+| 230 office files | 0 | 11 | 0 | 34 |
+| 48 of those, exported by LibreOffice | 12 | 16 | 0 | 0 |
+| x-ray's 27 court filings, some badly redacted | 8 | 9 | 0 | 0 |
+
+Most of the 35 are lines of code that run off the paper.
+
+## Redactions by real programs
+
+| Made with | Files | No warning, before | After |
+|---|---|---|---|
+| MuPDF, in 13 ways, on pages from LibreOffice, Chromium, Tesseract and a bare scan, some then rewritten by Ghostscript, cairo or qpdf | 76 | 26 | 0 |
+| LibreOffice's Writer, Calc and Impress, in 11 ways and 11 formats | 135 | 95 | 12 |
+
+Two of the 76 keep the name only in an unused stream, which is named as unread, and the warning is of their title. Of the 12, eight have white text and are partly checked, and one is a `.ppt` with white text (B5550). Three are RTF files whose shape lost its width or its wrapping in the export. Acrobat, Preview and Microsoft Office were not tried as redacting tools.

@@ -10,6 +10,6 @@
 
 **Left.** The [reference](../../docs/reference/identifying-details.md#covered-text) lists what is not found. The SDK's `publish` has nobody to warn. Its caller gets the findings from `shelf_summary::with_reports`, which must be asked: the check needs a confined copy of the caller's program.
 
-**Second fix.** Boxes over an office file's text, and a PDF's text that no page shows: see [the same entry](../covered-text.md#text-on-no-page).
+**Second fix.** Boxes over an office file's text, and a PDF's text that no page shows: see [the same entry](../covered-text.md#text-on-no-page). Pictures, scribbles and coloured shapes followed with B5033.
 
 **Tests.** `check::covered`, `check::blacked`, the summary's `b3003_…`, `search::b3003_…` end to end, and `browsing/searching.py`. The first three were seen to fail with planted bugs.

@@ -1,9 +1,13 @@
-# B5032: a PDF is "checked" though a redacted name is still in it (open)
+# B5032: a PDF was "checked" though a redacted name was still in it
 
 **Found by** two model testers. The name lay under a framed or labelled white box, in a Type 3 font, under typed squares, or in a form's value, a bookmark, a link or an earlier picture. `search` often printed it.
 
-**Cause, from reading.** The check lists ways of hiding, so each new one passes.
+**Cause.** The check listed ways of hiding, so each new one passed.
 
-**To try.** Turn it round: any word that the index can read, and that no page visibly shows, is a finding. Measure false alarms on ordinary files before and after. No fix has been tried.
+**Fix.** [It is turned round](../covered-text.md#what-the-pages-show). It keeps the words and pictures that the pages visibly show, and compares all others with those. A letter whose cover it cannot judge makes the file partly checked, and `--yes` names every such file.
 
-**Test.** `covered::known_bug_b5032_…`, for a link alone.
+**Cost.** 44 of 183 ordinary PDFs raise the warning, where 35 did. Pages with something over a picture are now drawn too.
+
+**Left.** [B5550](b5550-what-the-check-still-misses.md).
+
+**Tests.** `check::unshown::b5032_…`.

@@ -1,9 +1,11 @@
-# B5033: ordinary boxes on slides, and labelled boxes in documents, are missed (open)
+# B5033: ordinary boxes on slides, and labelled boxes in documents, were missed
 
-**Found by** a model tester, on real processes.
+**Found by** a model tester, on real processes. The rest of B3003, pictures, scribbles and coloured shapes, had the same cause.
 
-**Cause, from reading.** A placeholder that takes its place from the layout counts only under a low, dark bar. A table cell's fill is not read, a box with a label is passed over, and so is a frame of OpenDocument.
+**Cause.** Only plain black or white boxes counted. A placeholder's place was not read from its layout, nor a table cell's fill, nor a frame of OpenDocument.
 
-**To try.** Count anything in front of text as a finding. No fix has been tried.
+**Fix.** [Anything opaque in front of text](../covered-text.md#anything-in-front-of-an-office-files-text) is a finding. Where it may as well stand beside the text, and where text is white on an unknown ground, the file is partly checked.
 
-**Test.** `blacked::known_bug_b5033_…`, for a table's cell alone.
+**Cost.** Of 230 ordinary office files 11 raise the warning and 34 are in doubt, where none did or was.
+
+**Tests.** `check::in_front::b5033_…` and `check::blacked::b5033_…`.

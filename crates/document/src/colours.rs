@@ -94,6 +94,16 @@ impl Paint {
                 _ => Self::named(value),
             },
             ("lumMod" | "tint" | "shade" | "alpha", "100000") => self,
+            // A palette's "Black, lighter 5%" and the other greys.
+            ("lumMod" | "lumOff", _)
+                if let Self::Plain([red, green, blue]) = self
+                    && (red, green) == (green, blue)
+                    && let Ok(parts) = value.parse::<f64>() =>
+            {
+                let (grey, share) = (f64::from(red), parts / 100_000.0);
+                let grey = if name == "lumMod" { grey * share } else { grey + 255.0 * share };
+                Self::Plain([grey.round() as u8; 3])
+            }
             ("lumMod" | "lumOff" | "tint" | "shade" | "alpha", _) => {
                 Self::named((format!("{self:?}"), name, value))
             }

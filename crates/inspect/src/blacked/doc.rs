@@ -57,7 +57,7 @@ pub fn scan(lists: &Lists, stream: Input, scan: &mut Scan) -> Result {
         let paragraph = shaded.get(shaded.partition_point(|it| it.0.end <= run.start));
         let paragraph = paragraph.filter(|it| it.0.contains(&run.start));
         let style = paragraph.map_or(style, |(_, outer)| style.within(outer));
-        if !style.hides() {
+        if !style.hides() && !style.is_white_on_nothing() {
             passage.end(scan);
             return Ok(());
         }

@@ -15,7 +15,12 @@ pub mod xls;
 
 use shelf_document::colours::{Colours, Paint};
 
-use crate::{Kind::CoveredText, scan::Scan};
+use crate::{Kind::CoveredText, Reason::NotDrawn, scan::Scan};
+
+/// The ground of such text may be bare paper, or come from a style or a picture that is not read.
+fn doubt_white_text(scan: &mut Scan) {
+    scan.unread("white text", NotDrawn);
+}
 
 /// Joins the hidden pieces of text that follow each other, and reports them.
 #[derive(Default)]
@@ -23,6 +28,9 @@ pub struct Passage(String);
 
 impl Passage {
     fn push(&mut self, text: &str, style: &Colours, scan: &mut Scan) {
+        if style.is_white_on_nothing() && text.contains(char::is_alphanumeric) {
+            doubt_white_text(scan);
+        }
         if style.hides() {
             self.0.push_str(text);
         } else if !text.is_empty() {

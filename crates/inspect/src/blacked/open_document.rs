@@ -11,7 +11,7 @@ use crate::{input::Result, scan::Scan};
 const COLUMNS_MAX: usize = 16_384;
 
 pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
-    if !styles.may_hide() && !xml.contains("background-color") {
+    if !styles.may_hide() && !xml.contains("color=") {
         return Ok(());
     }
     // One for each open element.

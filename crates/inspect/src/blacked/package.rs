@@ -4,7 +4,10 @@ use std::collections::HashMap;
 
 use super::{Colours, open_document, sheets::Workbook, slides, word};
 use crate::{
-    boxes::{self, ooxml},
+    boxes::{
+        self, ooxml,
+        placeholders::{Placeholders, file_name},
+    },
     input::{Input, Result},
     metadata::xml,
     scan::Scan,
@@ -24,10 +27,15 @@ pub enum Role {
 impl Role {
     /// `name` is in lower case.
     pub fn of(name: &str) -> Option<Self> {
+        if name.starts_with("ppt/slide") && name.ends_with(".xml.rels") {
+            return Some(Self::Styles);
+        }
         let (folder, file) = name.strip_suffix(".xml")?.rsplit_once('/').unwrap_or(("", name));
         let file = file.trim_end_matches(".xml").trim_end_matches(|it: char| it.is_ascii_digit());
         match (folder, file) {
-            ("" | "word" | "xl", "styles") => Some(Self::Styles),
+            ("" | "word" | "xl", "styles") | ("ppt/slidelayouts" | "ppt/slidemasters", _) => {
+                Some(Self::Styles)
+            }
             ("xl", "sharedstrings") => Some(Self::Strings),
             ("", "content")
             | ("word", "document" | "header" | "footer" | "footnotes" | "endnotes" | "comments")
@@ -49,10 +57,11 @@ impl Styles {
         ancestors.take(ANCESTORS_MAX).fold(Colours::default(), |own, (base, _)| own.within(base))
     }
 
-    /// Whether any of them has a ground.
+    /// Whether any of them has a ground, or white text.
     pub fn may_hide(&self) -> bool {
         self.0.values().any(|(it, _)| {
             [&it.highlight, &it.shading, &it.paragraph, &it.cell].iter().any(|it| it.is_some())
+                || it.is_white_on_nothing()
         })
     }
 }
@@ -61,6 +70,7 @@ impl Styles {
 pub struct Package {
     styles: Styles,
     shape_styles: boxes::open_document::Styles,
+    placeholders: Placeholders,
     workbook: Workbook,
 }
 
@@ -73,12 +83,8 @@ impl Package {
         match (name.split_once('/').map_or("", |(folder, _)| folder), role) {
             ("word", _) => {
                 word::scan(&text, &mut self.styles, scan)?;
-                // A header's shapes lie behind the text.
-                if name.contains("header") || name.contains("footer") {
-                    Ok(())
-                } else {
-                    ooxml::scan_document(&text, scan)
-                }
+                let is_margin = name.contains("header") || name.contains("footer");
+                ooxml::scan_document(&text, is_margin, scan)
             }
             ("xl", Role::Styles) => self.workbook.styles(&text, scan),
             ("xl", Role::Strings) => self.workbook.strings(&text, scan),
@@ -86,7 +92,14 @@ impl Package {
                 ooxml::scan_drawings(&text, scan)
             }
             ("xl", Role::Body) => self.workbook.sheet(&text, scan),
-            ("ppt", _) => slides::scan(&text, scan).and(ooxml::scan_slide(&text, scan)),
+            ("ppt", Role::Styles) => match file_name(name).strip_suffix(".rels") {
+                Some(part) => self.placeholders.read_links(part, &text, scan),
+                None => ooxml::read_template(file_name(name), &text, &mut self.placeholders, scan),
+            },
+            ("ppt", _) => {
+                slides::scan(&text, scan)?;
+                ooxml::scan_slide(file_name(name), &text, &self.placeholders, scan)
+            }
             _ => {
                 open_document::scan(&text, &mut self.styles, scan)?;
                 boxes::open_document::scan(&text, &mut self.shape_styles, scan)

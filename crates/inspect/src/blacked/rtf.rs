@@ -2,7 +2,7 @@
 
 use encoding_rs::Encoding;
 
-use super::{Colours, Paint, Passage};
+use super::{Colours, Paint, Passage, doubt_white_text};
 use crate::scan::Scan;
 
 /// `\shading` counts in hundredths of a percent.
@@ -95,6 +95,9 @@ impl Shading {
         } else if self.style.hides() {
             self.bytes.push(byte);
         } else {
+            if self.style.is_white_on_nothing() && !byte.is_ascii_whitespace() {
+                doubt_white_text(scan);
+            }
             self.end(encoding, scan);
         }
     }

@@ -1,7 +1,7 @@
 //! The cells of an `.xlsx`. Unlike Word, Excel leaves text black on a black ground.
 
 use super::{
-    Paint,
+    Paint, doubt_white_text,
     tags::{Step, Tag, walk},
 };
 use crate::{Kind::CoveredText, input::Result, scan::Scan};
@@ -10,6 +10,8 @@ use crate::{Kind::CoveredText, input::Result, scan::Scan};
 pub struct Workbook {
     /// For each format of a cell, whether its font has the colour of its fill.
     hiding: Vec<bool>,
+    /// For each, whether its font is white and it has no fill.
+    white: Vec<bool>,
     /// The shared strings, if any format hides. `None` for one that has colours of its own.
     strings: Vec<Option<String>>,
 }
@@ -39,6 +41,8 @@ impl Workbook {
                     let ink = inks.get(tag.number("fontId").unwrap_or(0));
                     let fill = fills.get(tag.number("fillId").unwrap_or(0));
                     self.hiding.push(ink.zip(fill).is_some_and(|(ink, fill)| ink.is_like(*fill)));
+                    let is_bare = fill.is_none_or(|it| *it == Paint::Automatic);
+                    self.white.push(is_bare && ink.is_some_and(|it| it.is_like(Paint::WHITE)));
                 }
                 _ => {}
             }
@@ -62,18 +66,20 @@ impl Workbook {
     }
 
     pub fn sheet(&self, xml: &str, scan: &mut Scan) -> Result {
-        if !self.hiding.contains(&true) {
+        if !self.hiding.contains(&true) && !self.white.contains(&true) {
             return Ok(());
         }
-        let mut is_hidden = false;
+        let (mut is_hidden, mut is_white) = (false, false);
         let mut is_shared = false;
         let mut value = String::new();
         walk(xml, scan, |step, path, scan| match step {
             Step::Open(tag) if tag.name == "c" => {
                 is_hidden = self.hiding.get(tag.number("s").unwrap_or(0)) == Some(&true);
+                is_white = self.white.get(tag.number("s").unwrap_or(0)) == Some(&true);
                 is_shared = tag.get("t").is_some_and(|it| it == "s");
                 value.clear();
             }
+            Step::Open(tag) if is_white && matches!(tag.name, "v" | "is") => doubt_white_text(scan),
             Step::Text(text) if is_hidden && (path.ends_with(&["v"]) || path.ends_with(&["t"])) => {
                 value.push_str(text);
             }

@@ -8,7 +8,9 @@ use super::{
 use crate::{input::Result, scan::Scan};
 
 pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
-    if !styles.may_hide() && !["shd ", "highlight ", "style "].iter().any(|it| xml.contains(it)) {
+    if !styles.may_hide()
+        && !["shd ", "highlight ", "style ", "color "].iter().any(|it| xml.contains(it))
+    {
         return Ok(());
     }
     // One for each open style, cell, paragraph and run.

@@ -22,8 +22,8 @@ const SOLID: u64 = 1;
 #[derive(Default)]
 pub struct Cells {
     inks: Vec<usize>,
-    /// For each format with a solid fill, its ink and that fill.
-    formats: Vec<Option<(usize, usize)>>,
+    /// For each format, its ink, and its fill if that is solid.
+    formats: Vec<Option<(usize, Option<usize>)>>,
     palette: Vec<Paint>,
     /// How many parts have begun. The first is the workbook's own.
     parts: usize,
@@ -40,7 +40,7 @@ impl Cells {
                 let ink = self.inks.get(if font > SKIPPED_FONT { font - 1 } else { font });
                 let is_solid = body.after(14)?.le(4)? >> 26 == SOLID;
                 let fill = body.after(18)?.le(2)? as usize & 0x7f;
-                self.formats.push(ink.filter(|_| is_solid).map(|ink| (*ink, fill)));
+                self.formats.push(ink.map(|ink| (*ink, is_solid.then_some(fill))));
             }
             PALETTE => {
                 self.palette.clear();
@@ -65,7 +65,11 @@ impl Cells {
 
     fn cell(&self, row: u64, column: u64, format: u64, scan: &mut Scan) {
         let Some(Some((ink, fill))) = self.formats.get(format as usize) else { return };
-        if self.paint(*ink).is_like(self.paint(*fill)) {
+        let ink = self.paint(*ink);
+        if fill.is_none() && ink.is_like(Paint::WHITE) {
+            super::doubt_white_text(scan);
+        }
+        if fill.is_some_and(|fill| ink.is_like(self.paint(fill))) {
             let sheet = self.parts.saturating_sub(1);
             let place =
                 format!("the cell in row {}, column {} of sheet {sheet}", row + 1, column + 1);

@@ -1,85 +1,41 @@
-//! Finds the black and white boxes that are drawn in front of an office file's text.
+//! Finds whatever is drawn or pasted in front of an office file's text.
 //!
-//! No text is laid out, so the words under a box are not known. A finding names the text nearby.
-//! A box in another colour is taken for an ornament.
+//! No text is laid out, so the words under a shape are not known. A finding names the text nearby.
+//! Where a shape may as well stand beside the text, the file is only partly checked.
 
 pub mod office_art;
 pub mod ooxml;
 pub mod open_document;
+pub mod placeholders;
+mod shape;
 
-use shelf_document::colours::Paint;
+use shape::{Shape, Verdict};
 
-use crate::{Kind::CoveredText, scan::Scan};
+use crate::{Kind::CoveredText, Reason::NotDrawn, scan::Scan};
 
-/// In points. A thinner box is a rule.
-const SIDE_MIN: f64 = 5.0;
-/// In points, a line or two. A higher box with words in it is a title or a panel.
-const BAR_HEIGHT_MAX: f64 = 40.0;
 /// Text can be read through a box that is less opaque.
 const OPACITY_MIN: f64 = 0.85;
+/// Microsoft's unit of length.
+const UNITS_PER_POINT: f64 = 12_700.0;
 /// How much of the text nearby is quoted.
 const QUOTED_CHARACTERS: usize = 200;
 /// Comparing two shapes takes as long as reading so many bytes.
 const PAIR_COST: u64 = 1;
 
-/// Anything that is drawn or placed, whether or not it is a box. Lengths are in points.
-#[derive(Default)]
-struct Shape {
-    is_box: bool,
-    is_picture: bool,
-    fill: Paint,
-    /// Whether that is settled, so that its style has no say.
-    has_own_fill: bool,
-    is_see_through: bool,
-    /// Whether it is hidden, lies behind the text, or has the text flow around it.
-    is_out_of_the_way: bool,
-    text: String,
-    /// Its top left corner, if the file gives that.
-    corner: Option<[f64; 2]>,
-    size: [f64; 2],
-}
-
-impl Shape {
-    fn may_cover(&self) -> bool {
-        let has_colour = match self.text.trim().is_empty() {
-            true => self.fill.is_dark() || self.fill.is_like(Paint::WHITE),
-            // Such as "Redacted".
-            false => self.is_bar(),
-        };
-        let is_solid = self.is_box && !self.is_see_through && !self.is_out_of_the_way;
-        has_colour && is_solid && self.size.iter().all(|side| *side >= SIDE_MIN)
-    }
-
-    fn is_bar(&self) -> bool {
-        self.fill.is_dark() && self.size[1] <= BAR_HEIGHT_MAX
-    }
-
-    /// Whether either has the other's middle. Both are on one slide.
-    fn lies_on(&self, lower: &Self) -> bool {
-        // A placeholder has its place from the slide's layout, so it may be anywhere.
-        let Some((own, other)) = self.corner.zip(lower.corner) else { return self.is_bar() };
-        let is_within = |size: [f64; 2]| {
-            (0..2).all(|axis| {
-                let apart = own[axis] - other[axis] + (self.size[axis] - lower.size[axis]) / 2.0;
-                apart.abs() <= size[axis] / 2.0
-            })
-        };
-        is_within(lower.size) || is_within(self.size)
-    }
-}
-
 /// Takes the shapes and the text of one part, in the order of the file.
 #[derive(Default)]
 struct Sheet {
-    /// On a slide, the shapes so far that say something. There, all text is in shapes.
+    /// On a slide, the shapes so far that matter to later ones. There, all text is in shapes.
     slide: Option<Vec<Shape>>,
     /// Those that have begun and not ended.
     open: Vec<Shape>,
     paragraph: String,
     /// The latest paragraph that had words.
     nearby: String,
-    /// Whether a box that may cover text is tied to this paragraph.
-    has_cover: bool,
+    /// On the shapes that are tied to this paragraph: if it turns out to have no words, and if it has.
+    verdicts: [Verdict; 2],
+    /// Whether it is a header or a footer, where a picture is mostly a logo.
+    is_margin: bool,
 }
 
 impl Sheet {
@@ -94,12 +50,11 @@ impl Sheet {
             return self.text(" ");
         }
         let paragraph = std::mem::take(&mut self.paragraph);
-        if !paragraph.trim().is_empty() {
+        let has_words = !paragraph.trim().is_empty();
+        if has_words {
             self.nearby = paragraph;
         }
-        if std::mem::take(&mut self.has_cover) {
-            report_near(&self.nearby, scan);
-        }
+        report_near(std::mem::take(&mut self.verdicts)[usize::from(has_words)], &self.nearby, scan);
     }
 
     fn end_shape(&mut self, scan: &mut Scan) {
@@ -110,35 +65,42 @@ impl Sheet {
 
     fn add(&mut self, shape: Shape, scan: &mut Scan) {
         let Some(slide) = &mut self.slide else {
-            self.has_cover |= shape.may_cover();
+            let mut verdicts = [false, true].map(|has_words| shape.in_text(has_words));
+            if self.is_margin && shape.is_picture {
+                verdicts = [Verdict::Harmless, verdicts[1].min(Verdict::Unknown)];
+            }
+            self.verdicts = [0, 1].map(|at| self.verdicts[at].max(verdicts[at]));
             return;
         };
-        if shape.may_cover() && scan.spend(PAIR_COST * slide.len() as u64).is_ok() {
-            // A white box on a picture is mostly the ground of a caption.
-            let is_covered = |it: &&Shape| shape.lies_on(it) && (!it.is_picture || shape.is_bar());
-            slide.iter().filter(is_covered).for_each(|lower| report_near(&lower.text, scan));
+        if scan.spend(PAIR_COST * slide.len() as u64).is_ok() {
+            slide.iter().for_each(|lower| report_near(shape.on(lower), &lower.text, scan));
         }
-        if shape.is_picture || !shape.text.trim().is_empty() {
+        if shape.is_picture || shape.has_words() || shape.is_black_bar() {
             slide.push(shape);
         }
     }
 }
 
-fn report_near(text: &str, scan: &mut Scan) {
-    match text.trim() {
-        "" => report("", scan),
-        text => report(&format!(" near \"{text}\""), scan),
-    }
+fn report_near(verdict: Verdict, text: &str, scan: &mut Scan) {
+    let place = || match text.trim() {
+        "" => String::new(),
+        text => format!(" near \"{text}\""),
+    };
+    report(verdict, place, scan);
 }
 
 /// The numbers count from 0.
-fn report_at_cell(row: u64, column: u64, scan: &mut Scan) {
+fn report_at_cell(shape: &Shape, row: u64, column: u64, scan: &mut Scan) {
     let [row, column] = [row, column].map(|it| it.saturating_add(1));
-    report(&format!(" at row {row}, column {column}"), scan);
+    report(shape.in_text(false), || format!(" at row {row}, column {column}"), scan);
 }
 
-fn report(place: &str, scan: &mut Scan) {
-    scan.add(CoveredText, &format!("whatever is under a box{place}"));
+fn report(verdict: Verdict, place: impl FnOnce() -> String, scan: &mut Scan) {
+    match verdict {
+        Verdict::Harmless => {}
+        Verdict::Unknown => scan.unread("a shape or picture", NotDrawn),
+        Verdict::Finding => scan.add(CoveredText, &format!("whatever is under a box{}", place())),
+    }
 }
 
 /// From a length with its unit.

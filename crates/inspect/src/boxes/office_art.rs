@@ -1,11 +1,11 @@
 //! The shapes of a `.doc`, an `.xls`, a `.ppt` or an RTF file. [MS-ODRAW] names their parts.
 
-use std::{collections::HashMap, sync::LazyLock};
+use std::{collections::HashMap, ops::RangeInclusive, sync::LazyLock};
 
 use regex::bytes::Regex;
 use shelf_document::colours::Paint;
 
-use super::{OPACITY_MIN, Shape, Sheet, report, report_at_cell};
+use super::{OPACITY_MIN, Shape, Sheet, UNITS_PER_POINT, report, report_at_cell};
 use crate::{
     input::{Input, Result},
     metadata::{text, wide_text},
@@ -15,10 +15,12 @@ use crate::{
 
 /// The kind and length of OfficeArtFSP, the first record about a shape.
 const START: &[u8] = b"\x0a\xf0\x08\0\0\0";
-/// Plain, with round corners, and for text.
-const BOXES: [u64; 3] = [1, 2, 202];
+/// The kinds of shape that have no inside: an arc, a line and the connectors.
+const LINES: [RangeInclusive<u64>; 2] = [19..=20, 32..=40];
 const PICTURE: u64 = 75;
-const FILL_KIND: u64 = 0x180;
+const PICTURE_DATA: u64 = 0x4104;
+const CORNERS: u64 = 0x145;
+const LINE_WIDTH: u64 = 0x1cb;
 const FILL_COLOUR: u64 = 0x181;
 const FILL_OPACITY: u64 = 0x182;
 const OPAQUE: f64 = 65_536.0;
@@ -43,27 +45,32 @@ pub fn scan_document(places: Input, drawings: Input, scan: &mut Scan) -> Result 
     const PLACE_BYTES: u64 = 26;
     const IS_BELOW_TEXT: u64 = 1 << 14;
     let count = places.len().saturating_sub(4) / (4 + PLACE_BYTES);
-    let mut in_front = HashMap::new();
+    let mut floating = HashMap::new();
     for index in 0..count {
         let mut place = places.after(4 * (count + 1) + PLACE_BYTES * index)?;
         let id = place.le(4)?;
         let mut edge = || Result::<_>::Ok(f64::from(place.le(4)? as i32) / TWIPS_PER_POINT);
         let [left, top, right, bottom] = [edge()?, edge()?, edge()?, edge()?];
         let flags = place.le(2)?;
-        if flags >> 5 & 15 == NO_WRAPPING && flags & IS_BELOW_TEXT == 0 {
-            in_front.insert(id, [right - left, bottom - top]);
+        if flags >> 5 & 15 == NO_WRAPPING {
+            floating.insert(id, ([right - left, bottom - top], flags & IS_BELOW_TEXT != 0));
         }
     }
     each_shape(
         drawings,
         |_| Paint::Automatic,
         |Stored { shape, id, .. }| {
-            if in_front.get(&id).is_some_and(|&size| Shape { size, ..shape }.may_cover()) {
-                report("", scan);
+            if let Some(&(size, is_behind_text)) = floating.get(&id) {
+                report_anywhere(&Shape { size, is_behind_text, ..shape }, scan);
             }
             Ok(())
         },
     )
+}
+
+/// Which paragraph a shape is tied to is not read, so it may be one with words.
+fn report_anywhere(shape: &Shape, scan: &mut Scan) {
+    report(shape.in_text(true), String::new, scan);
 }
 
 /// `drawing` is one record of an `.xls`.
@@ -76,9 +83,7 @@ pub fn scan_cells(drawing: Input, scan: &mut Scan) -> Result {
             |parts: f64| Result::<_>::Ok(anchor.le(2)? as f64 + anchor.le(2)? as f64 / parts);
         let [left, top, right, bottom] = [edge(1024.0)?, edge(256.0)?, edge(1024.0)?, edge(256.0)?];
         let size = [(right - left) * CELL_SIZE[0], (bottom - top) * CELL_SIZE[1]];
-        if (Shape { size, ..shape }).may_cover() {
-            report_at_cell(top as u64, left as u64, scan);
-        }
+        report_at_cell(&Shape { size, ..shape }, top as u64, left as u64, scan);
         Ok(())
     })
 }
@@ -122,18 +127,19 @@ pub fn scan_rtf(file: &[u8], scan: &mut Scan) {
             |from, to| (get(to).unwrap_or(0) - get(from).unwrap_or(0)) as f64 / TWIPS_PER_POINT;
         let mut shape = Shape::of_kind(get("shapeType").unwrap_or(0) as u64);
         for (name, id) in
-            [("fillType", FILL_KIND), ("fillColor", FILL_COLOUR), ("fillOpacity", FILL_OPACITY)]
+            [("lineWidth", LINE_WIDTH), ("fillColor", FILL_COLOUR), ("fillOpacity", FILL_OPACITY)]
         {
             get(name).inspect(|value| shape.set(id, *value as u32, |_| Paint::Automatic));
         }
-        shape.is_see_through |= get("fFilled") == Some(0);
-        shape.is_out_of_the_way = get("shpwr") != Some(NO_WRAPPING as i64)
-            || ["shpfblwtxt", "fBehindDocument", "shpfhdr"].iter().any(|it| get(it) == Some(1));
+        shape.is_filled &= get("fFilled") != Some(0);
+        shape.is_picture |= get("pib").is_some();
+        shape.bends = get("pVerticies").map_or(0, |_| usize::MAX);
+        shape.is_out_of_the_way = get("shpwr").is_some_and(|it| it != NO_WRAPPING as i64);
+        shape.is_behind_text =
+            ["shpfblwtxt", "fBehindDocument", "shpfhdr"].iter().any(|it| get(it) == Some(1));
         shape.size = [span("shpleft", "shpright"), span("shptop", "shpbottom")];
         shape.text.extend(get("shptxt").map(|_| UNREAD_TEXT));
-        if shape.may_cover() {
-            report("", scan);
-        }
+        report_anywhere(&shape, scan);
     }
 }
 
@@ -143,11 +149,14 @@ fn each_shape<'a>(
     listed: fn(u8) -> Paint,
     mut take: impl FnMut(Stored<'a>) -> Result,
 ) -> Result {
+    const IS_GROUP: u64 = 1;
     while let Some(at) = input.find(START)? {
         let kind = input.after(at.saturating_sub(2))?.le(2)? >> 4;
         input = input.after(at + START.len() as u64)?;
         let Ok(mut first) = input.split(8) else { break };
         let mut stored = Stored { shape: Shape::of_kind(kind), id: first.le(4)?, anchor: None };
+        // The members of a group are not placed, so the whole counts as a picture.
+        stored.shape.is_picture |= first.le(4)? & IS_GROUP != 0;
         while let Ok(Some(rest)) = stored.read(input, listed) {
             input = rest;
         }
@@ -198,8 +207,8 @@ fn is_text(from_kind: Input) -> bool {
 
 impl Shape {
     fn of_kind(kind: u64) -> Self {
-        let is_box = BOXES.contains(&kind);
-        Self { is_box, is_picture: kind == PICTURE, fill: Paint::WHITE, ..Self::default() }
+        let is_filled = !LINES.iter().any(|it| it.contains(&kind));
+        Self { is_filled, is_picture: kind == PICTURE, fill: Paint::WHITE, ..Self::default() }
     }
 
     fn set(&mut self, id: u64, value: u32, listed: fn(u8) -> Paint) {
@@ -207,7 +216,10 @@ impl Shape {
         // A flag counts only if the bit 16 places above it is set.
         let flag = |bit: u32| (value >> 16 & bit != 0).then_some(value & bit != 0);
         match id {
-            FILL_KIND => self.is_see_through |= value != 0,
+            PICTURE_DATA => self.is_picture = true,
+            LINE_WIDTH => self.pen = f64::from(value) / UNITS_PER_POINT,
+            // The value is the length of a list, with four or eight bytes for each.
+            _ if id & 0x3fff == CORNERS => self.bends = value as usize / 8,
             FILL_COLOUR => {
                 self.fill = match value.to_le_bytes() {
                     [index, .., IS_LISTED] => listed(index),
@@ -216,9 +228,9 @@ impl Shape {
                 }
             }
             FILL_OPACITY => self.is_see_through |= f64::from(value) < OPACITY_MIN * OPAQUE,
-            // fFilled, then fBehindDocument and fHidden.
-            0x1bf => self.is_see_through |= flag(0x10) == Some(false),
-            0x3bf => self.is_out_of_the_way = flag(0x20) == Some(true) || flag(2) == Some(true),
+            // fFilled, then fHidden.
+            0x1bf => self.is_filled &= flag(0x10) != Some(false),
+            0x3bf => self.is_out_of_the_way = flag(2) == Some(true),
             _ => {}
         }
     }

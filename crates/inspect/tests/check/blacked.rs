@@ -73,18 +73,13 @@ fn a_slides_highlights_and_fills_are_found() {
 }
 
 #[test]
-#[should_panic(expected = "B5033:")]
-fn known_bug_b5033_black_text_in_a_black_cell_of_a_slide_is_found() {
+fn b5033_black_text_in_a_black_cell_of_a_slide_is_found() {
     let black = "<a:solidFill><a:srgbClr val='000000'/></a:solidFill>";
     let slide = format!(
         "<a:tbl><a:tr><a:tc><a:txBody><a:p><a:r><a:rPr>{black}</a:rPr><a:t>Orlov</a:t></a:r></a:p>\
          </a:txBody><a:tcPr>{black}</a:tcPr></a:tc></a:tr></a:tbl>"
     );
-    assert_eq!(
-        covered(&docx("ppt/slides/slide1.xml", slide.as_bytes())),
-        ["Orlov"],
-        "B5033: missed"
-    );
+    assert_eq!(covered(&docx("ppt/slides/slide1.xml", slide.as_bytes())), ["Orlov"]);
 }
 
 fn sample(name: &str) -> Vec<u8> {
@@ -92,18 +87,23 @@ fn sample(name: &str) -> Vec<u8> {
     std::fs::read(format!("{folder}/tests/check/saved/{name}")).unwrap()
 }
 
-/// Each text also has a rule, a blue box and one that is see-through. The slide has two that miss.
+/// Each text also has a rule, a box that is see-through, and a blue one over the word "Ornament".
+/// The slide has two that miss. `blue` lacks the black box, and `unboxed` the blue one too.
 #[test]
 fn a_box_that_is_drawn_over_text_is_found_in_each_format() {
-    for (endings, place) in [
-        (&["docx", "odt", "pptx", "odp", "ppt.gz"][..], " near \"Paid Orlov today\""),
-        (&["doc", "rtf"], ""),
-        (&["xlsx", "xls"], " at row 2, column 2"),
-        (&["ods"], " near \"Orlov\""),
+    let (blue, paid) = (" near \"Ornament\"", " near \"Paid Orlov today\"");
+    for (kind, endings, places) in [
+        ("boxed", &["docx", "odt"][..], &[blue, paid][..]),
+        ("boxed", &["pptx", "odp", "ppt.gz"], &[paid]),
+        ("boxed", &["doc", "rtf"], &[""]),
+        ("blue", &["doc", "rtf"], &[""]),
+        ("boxed", &["xlsx", "xls"], &[" at row 2, column 2"]),
+        ("boxed", &["ods"], &[" near \"Orlov\""]),
+        ("blue", &["docx", "odt"], &[blue]),
     ] {
+        let wanted = Vec::from_iter(places.iter().map(|it| format!("whatever is under a box{it}")));
         for ending in endings {
-            let found = covered(&sample(&format!("boxed.{ending}")));
-            assert_eq!(found, [format!("whatever is under a box{place}")], "{ending}");
+            assert_eq!(covered(&sample(&format!("{kind}.{ending}"))), wanted, "{ending}");
         }
     }
     for ending in ["docx", "odt", "doc", "rtf"] {

@@ -6,6 +6,7 @@ mod cleaning;
 mod covered;
 mod documents;
 mod hidden_media;
+mod in_front;
 mod limits;
 mod media;
 mod spellings;
