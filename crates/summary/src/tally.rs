@@ -200,13 +200,13 @@ impl Tally {
         tally.write(Kind::UnshownText, Level::Full, out)
     }
 
-    /// Writes the files that were only partly checked. First come those that may have the worst.
+    /// Writes the files that were only partly checked. Last come those that may have the worst.
     pub fn write_unexamined(&self, out: &mut impl Write) -> io::Result<()> {
+        let heading = format!("{PARTLY_CHECKED} ({})", files(self.otherwise_partial.count));
+        self.otherwise_partial.write_under(&heading, Level::Brief, out)?;
         let count = files(self.unexamined.count);
         let heading = format!("Not fully examined for covered text or positions ({count})");
-        self.unexamined.write_under(&heading, Level::Full, out)?;
-        let heading = format!("{PARTLY_CHECKED} ({})", files(self.otherwise_partial.count));
-        self.otherwise_partial.write_under(&heading, Level::Brief, out)
+        self.unexamined.write_under(&heading, Level::Full, out)
     }
 
     /// Writes the other details, then the files that may hold more.

@@ -177,3 +177,17 @@ fn a_part_that_is_past_a_limit_is_named_even_without_a_summary() {
     tally.write_unexamined(&mut out).unwrap();
     assert!(String::from_utf8(out).unwrap().contains("a.xlsx"));
 }
+
+#[test]
+fn b5032_every_partly_checked_file_and_unshown_word_is_named_even_without_a_summary() {
+    use shelf_inspect::{Detail, Kind, Reason, Report, Unread};
+
+    let unread = vec![Unread { part: "object 6 > text".into(), reason: Reason::UnknownFormat }];
+    let title = Detail { kind: Kind::UnshownText, value: "Orlov".into(), part: "title".into() };
+    let report = Report { format: Some("PDF"), unread, details: vec![title], video_rate: None };
+    let (mut tally, mut out) = (crate::Tally::new(20), Vec::new());
+    tally.add("a.pdf", &Ok(report));
+    tally.write_unshown(&mut out).and_then(|()| tally.write_unexamined(&mut out)).unwrap();
+    let said = String::from_utf8(out).unwrap();
+    assert!(said.contains("Orlov (in a.pdf > title)") && said.contains("partly checked"), "{said}");
+}
