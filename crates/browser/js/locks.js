@@ -29,15 +29,22 @@ export function hold(kind, onTaken) {
 /**
  * Takes the lock of this name, and gives a way to release it. Gives null if it is held already.
  * @param {string} name
+ * @param {boolean} isForced takes it from whichever tab holds it, even a frozen one
+ * @param {() => void} onTaken runs if another tab takes it away
  * @returns {Promise<(() => void) | null>}
  */
-export function holdIfFree(name) {
+export function holdAlone(name, isForced, onTaken) {
   const unlocked = () => {};
   if (!navigator.locks) return Promise.resolve(unlocked);
   return new Promise((resolve) => {
+    let wasGranted = false;
     /** @param {globalThis.Lock | null} lock */
-    const untilReleased = (lock) => (lock ? new Promise((release) => resolve(() => release(undefined))) : resolve(null));
-    navigator.locks.request(name, { ifAvailable: true }, untilReleased).catch(() => resolve(unlocked));
+    const untilReleased = (lock) => {
+      wasGranted = lock !== null;
+      return lock ? new Promise((release) => resolve(() => release(undefined))) : resolve(null);
+    };
+    const options = isForced ? { steal: true } : { ifAvailable: true };
+    navigator.locks.request(name, options, untilReleased).catch(() => (wasGranted ? onTaken() : resolve(unlocked)));
   });
 }
 

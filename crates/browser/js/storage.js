@@ -50,12 +50,21 @@ export async function namesFrom(prefix) {
   return /** @type {string[]} */ (names.result);
 }
 
-export const removeFrom = (prefix) => transact((store) => store.delete(startingWith(prefix)));
+export const removeFrom = (...prefixes) => transact((store) => prefixes.forEach((prefix) => store.delete(startingWith(prefix))));
 
-// Stores something sealed, unless the record `owner` has gone. So what is erased stays erased.
-export const putBeside = (owner, name, bytes) =>
+// Does `work`, unless the record `owner` has gone. So what is erased stays erased.
+const beside = (owner, work) =>
   transact((store) => {
-    store.count(owner).onsuccess = ({ target }) => (target.result > 0 ? store.put(bytes, name) : store.transaction.abort());
+    store.count(owner).onsuccess = ({ target }) => (target.result > 0 ? work(store) : store.transaction.abort());
+  });
+
+// Stores something sealed, which belongs to the record `owner`.
+export const putBeside = (owner, name, bytes) => beside(owner, (store) => store.put(bytes, name));
+
+// The same, but what another tab has stored under that name stays.
+export const addBeside = (owner, name, bytes) =>
+  beside(owner, (store) => {
+    store.count(name).onsuccess = ({ target }) => target.result === 0 && store.put(bytes, name);
   });
 
 // Whether bridges, or the choice of none, are kept under a passphrase.

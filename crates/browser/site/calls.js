@@ -76,20 +76,20 @@ export function serve(page, wasm, way) {
       streams.get(stream)?.free();
       streams.delete(stream);
     },
-    "saved-share": () => 0,
+    "saved-share": async (body, cancelled) => saves.shareOf(JSON.parse(await reader.call("link", JSON.stringify(body), cancelled))),
     save: (body, cancelled) => saves.start(JSON.stringify(body), cancelled),
     steer: (order) => saves.steer(order),
     "resume-held": () => saves.resumeHeld(),
     follow: (body, cancelled) => reader.call("follow", JSON.stringify(body), cancelled).finally(() => keeper.saveFollows()),
     unfollow: (body, cancelled) => reader.call("unfollow", JSON.stringify(body), cancelled).finally(() => keeper.saveFollows()),
     "vault-salt": () => keeper.salt(),
-    async unlock({ salt, key }) {
-      await keeper.unlock(salt, key);
+    async unlock({ salt, key, isNew }) {
+      await keeper.unlock(salt, key, isNew);
       await saves.joinKept();
     },
     async "forget-kept"() {
       await keeper.forget();
-      saves.keepNone();
+      await saves.dropKept();
     },
   };
 

@@ -9,15 +9,20 @@ export class Helper {
   /** `page` is the port to the page. The worker's first word says that it is ready. */
   constructor(page, task) {
     this.#line.port1.onmessage = ({ data }) => this.#waiting?.resolve(data);
-    this.#leash.port1.onmessage = ({ data }) => (data === "done" ? this.#waiting?.resolve() : this.kill());
+    this.#leash.port1.onmessage = ({ data }) => (data === "failed" ? this.kill() : this.#waiting?.resolve(data));
     this.ready = this.#reply();
     page.postMessage(task, [this.#line.port2, this.#leash.port2]);
   }
 
-  /** Gives away `bytes`, and waits for the answer. */
-  exchange(bytes) {
-    this.#line.port1.postMessage(bytes, bytes ? [bytes.buffer] : []);
+  /** Gives away some bytes, or sends a word, and waits for the answer. */
+  exchange(message) {
+    this.#line.port1.postMessage(message, message?.buffer ? [message.buffer] : []);
     return this.#reply();
+  }
+
+  /** Sends a word to the page's end of it. */
+  tell(word) {
+    this.#leash.port1.postMessage(word);
   }
 
   kill() {

@@ -1,13 +1,12 @@
 // Starts and ends the workers that the client's worker asks for: one for each parse, and one for each save.
 
 import { make } from "../../web/assets/view.js";
+import { SAVE_MEMORY_BYTES } from "./gathering.js";
 import { isFromDisk } from "./parts.js";
 import saverSource from "./saver.js" with { type: "text" };
 
 /** By then the browser's download has a hold of its own on the file. */
 const HANDOVER_MS = 10_000;
-/** A save takes this much memory, or twice that in Firefox, before the rest goes to the disk. */
-const SAVE_MEMORY_BYTES = 128 << 20;
 const [NUDGE_BYTES, NUDGE_MS, NUDGES_MAX] = [128 << 20, 500, 40];
 
 const collected = new FinalizationRegistry((watch) => (watch.isCollected = true));
@@ -46,15 +45,23 @@ function startSaver({ name, size, isKept }, line, leash) {
   const worker = leashed(saverAddress, leash);
   // Chromium gives a local file's workers origins of their own, so their addresses are of no use here.
   worker.postMessage({ wantsBlob: isFromDisk, memoryBytes }, [line]);
-  worker.onmessage = async ({ data }) => {
-    if (isFromDisk && !(await isReadable(data))) return leash.postMessage("failed");
-    const href = isFromDisk ? URL.createObjectURL(data) : data;
-    make("a", { href, download: name }).click();
-    leash.onmessage = null;
-    leash.postMessage("done");
-    setTimeout(release, HANDOVER_MS, href, worker, isFromDisk && watched(data));
+  worker.onmessage = async ({ data: { file, isSpooled } }) => {
+    if (isFromDisk && !(await isReadable(file))) return leash.postMessage("failed");
+    const href = isFromDisk ? URL.createObjectURL(file) : file;
+    const letGo = releaser(href, worker, isFromDisk && watched(file));
+    const handOver = downloader(href, name);
+    handOver();
+    // No browser tells whether it took the download, so the file is held for another try. A copy on the disk must go.
+    if (isSpooled) letGo();
+    leash.onmessage = isSpooled ? null : follower(handOver, letGo);
+    leash.postMessage(isSpooled ? "done" : "held");
   };
 }
+
+// These are made apart from the blob, since a closure beside it could keep it from being collected.
+const downloader = (href, name) => () => make("a", { href, download: name }).click();
+const releaser = (href, worker, blob) => () => setTimeout(release, HANDOVER_MS, href, worker, blob);
+const follower = (handOver, letGo) => ({ data }) => (data === "again" ? handOver() : letGo());
 
 const isReadable = (blob) => blob.slice(-1).arrayBuffer().then(() => true, () => false);
 

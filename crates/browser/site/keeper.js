@@ -2,27 +2,19 @@
 // Keeps a tab's follows and unfinished saves in the vault, once its reader has given a passphrase.
 
 import { Failure } from "../../web/assets/failure.js";
-import { holdIfFree } from "../js/locks.js";
-import { namesFrom, removeFrom } from "../js/storage.js";
-import { KeptParts, partsPrefix } from "./kept-parts.js";
-import { randomBytes } from "./sealing.js";
+import { removeFrom } from "../js/storage.js";
+import { KeptSaves } from "./kept-saves.js";
 import { Gone, Vault } from "./vault.js";
 
 /** @import {Bytes} from "./sealing.js" */
-/** @import {KeptSave} from "./vault.js" */
 /**
  * The running client, as src/page.rs has it.
  * @typedef {{follows(): string, snapshot(): Bytes, restore(snapshot: Bytes, follows: string): void, sealedName(name: string): string}} Reader
  */
 /** @typedef {(own: Bytes, stored: Bytes, follows: string) => Bytes} MergeSnapshots As src/page.rs has it. */
-/**
- * One tab's hold on a kept save. `release` leaves it for another tab, and `remove` deletes it.
- * @typedef {{save: KeptSave, parts: KeptParts, release: () => void, remove: () => Promise<void>}} Kept
- */
 
 /** A timer drives it, so that the disk does not show when anything was read. */
-const SAVE_MS = 5000;
-const SAVES_MAX = 100;
+export const SAVE_MS = 5000;
 const NO_STORAGE = new Failure("cannot-store-now");
 
 export class Keeper {
@@ -46,6 +38,11 @@ export class Keeper {
     this.#mergeSnapshots = mergeSnapshots;
     this.#partBytes = partBytes;
     setInterval(() => this.saveFollows(), SAVE_MS);
+  }
+
+  /** Null until it is unlocked. */
+  get saves() {
+    return this.#vault && new KeptSaves(this.#vault, this.#partBytes);
   }
 
   /** For each client that this tab starts. @param {Reader} reader */
@@ -72,10 +69,10 @@ export class Keeper {
     return stored ?? Vault.newSalt();
   }
 
-  /** @type {(salt: Bytes, key: Bytes) => Promise<void>} */
-  async unlock(salt, key) {
+  /** @type {(salt: Bytes, key: Bytes, isNew: boolean) => Promise<void>} */
+  async unlock(salt, key, isNew) {
     if (!crypto.subtle) throw new Failure("a-page-on-plain-http");
-    const vault = await Vault.open(this.#name, salt, key).catch((error) => Promise.reject(error instanceof DOMException ? NO_STORAGE : error));
+    const vault = await Vault.open(this.#name, salt, key, isNew).catch((error) => Promise.reject(error instanceof DOMException ? NO_STORAGE : error));
     if (!this.#reader) throw new Failure("the-client-was-restarted-meanwhile");
     await this.#restore(vault, this.#reader);
     this.#vault = vault;
@@ -90,7 +87,7 @@ export class Keeper {
     this.#saved = { follows, snapshot };
   }
 
-  /** Deletes the vault and all parts. It takes no passphrase, which may have been lost. */
+  /** Deletes the vault and all saves. It takes no passphrase, which may have been lost. */
   async forget() {
     await removeFrom(this.#name);
     this.#vault = null;
@@ -98,7 +95,7 @@ export class Keeper {
     this.isBehind = false;
   }
 
-  /** It never fails, and the timer tries again. */
+  /** It never fails, and the timer tries again. It also notices that another tab has deleted the vault. */
   saveFollows() {
     return (this.#saving = this.#saving.then(async () => {
       try {
@@ -115,11 +112,12 @@ export class Keeper {
 
   /** Only what this tab has changed, since another may have followed or unfollowed a feed, or shown its stories. */
   async #storeChanges() {
+    if (this.#reader && this.status === "locked") await this.salt().catch(() => {});
     if (!this.#vault || !this.#reader) return;
     const old = this.#saved;
     const follows = this.#reader.follows().split("\n").filter(Boolean);
     const snapshot = this.#reader.snapshot();
-    if (snapshot.length === old.snapshot.length && snapshot.every((byte, at) => byte === old.snapshot[at])) return;
+    if (snapshot.length === old.snapshot.length && snapshot.every((byte, at) => byte === old.snapshot[at])) return void (await this.#vault.read());
     const added = follows.filter((it) => !old.follows.includes(it));
     const isDropped = (/** @type {string} */ it) => old.follows.includes(it) && !follows.includes(it);
     await this.#vault.update((stored) => {
@@ -127,49 +125,5 @@ export class Keeper {
       return { follows: all, snapshot: this.#mergeSnapshots(snapshot, stored.snapshot, all.join("\n")) };
     });
     this.#saved = { follows, snapshot };
-  }
-
-  /** Begins to keep a save. Gives null without a passphrase, and fails without room. @type {(about: Omit<KeptSave, "id" | "key">) => Promise<Kept | null>} */
-  async add(about) {
-    const vault = this.#vault;
-    if (!vault) return null;
-    const save = { ...about, id: crypto.randomUUID(), key: [...randomBytes(32)] };
-    const kept = await this.#take(vault, save);
-    try {
-      await vault.update(({ saves }) => {
-        if (saves.length >= SAVES_MAX) throw new Failure("too-many-saves-are-kept");
-        return { saves: [...saves, save] };
-      });
-    } catch (error) {
-      kept?.release();
-      throw error;
-    }
-    return kept;
-  }
-
-  /** The kept saves that no tab is working on. It also deletes parts that a closed tab has left without their save. */
-  async takeUnfinished() {
-    const vault = this.#vault;
-    if (!vault) return [];
-    const prefix = partsPrefix(vault.name);
-    // The names are read first, since a save is listed before it has a part.
-    const owners = new Set((await namesFrom(prefix)).map((name) => name.slice(prefix.length).split(" ")[0]));
-    const { saves } = await vault.read();
-    for (const id of owners) if (!saves.some((save) => save.id === id)) await removeFrom(`${prefix}${id} `);
-    return (await Promise.all(saves.map((save) => this.#take(vault, save)))).filter((kept) => kept !== null);
-  }
-
-  /** @type {(vault: Vault, save: KeptSave) => Promise<Kept | null>} */
-  async #take(vault, save) {
-    const release = await holdIfFree(`save ${save.id}`);
-    if (!release) return null;
-    const parts = new KeptParts(vault.name, save, this.#partBytes);
-    async function remove() {
-      // Its key goes first, and with it all that the parts could tell.
-      await vault.update(({ saves }) => ({ saves: saves.filter(({ id }) => id !== save.id) })).catch((error) => error instanceof Gone || Promise.reject(error));
-      await parts.remove();
-      release?.();
-    }
-    return { save, parts, release, remove };
   }
 }

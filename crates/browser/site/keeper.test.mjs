@@ -44,7 +44,7 @@ function client(...follows) {
 async function unlockedTab(...follows) {
   const tab = { keeper: new Keeper(1024, (own) => own), reader: client(...follows) };
   await tab.keeper.attach(tab.reader);
-  await tab.keeper.unlock(SALT, KEY);
+  await tab.keeper.unlock(SALT, KEY, true);
   return tab;
 }
 

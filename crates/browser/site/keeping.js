@@ -25,10 +25,10 @@ const submit = /** @type {HTMLButtonElement} */ (byId("vault-keep"));
 
 let isWaitingForCrowd = false;
 
-/** @param {string} text */
-export async function unlock(text) {
+/** Only a passphrase that `isNew`, and so was typed twice, can make a vault. @param {string} text */
+export async function unlock(text, isNew = false) {
   const salt = await call("vault-salt");
-  await call("unlock", { salt, key: await stretch(text, salt) });
+  await call("unlock", { salt, key: await stretch(text, salt), isNew });
   refresh();
 }
 
@@ -37,7 +37,7 @@ async function keep() {
   const isNew = state.feeds.kept === "no";
   if (isNew && passphrase.value !== again.value) throw new Failure("the-two-passphrases-differ-type");
   submit.disabled = true;
-  await unlock(passphrase.value).finally(() => (submit.disabled = false));
+  await unlock(passphrase.value, isNew).finally(() => (submit.disabled = false));
   passphrase.value = again.value = "";
   announce(isNew ? t("vault-is-made") : t("vault-is-unlocked"));
 }

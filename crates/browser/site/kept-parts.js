@@ -5,11 +5,10 @@
 // nobody without the passphrase can tell from content. So the storage does not show which file it is.
 
 import { free } from "../js/free.js";
-import { namesFrom, putBeside, recallBytes, removeFrom } from "../js/storage.js";
+import { addBeside, namesFrom, putBeside, recallBytes } from "../js/storage.js";
 import { keyOf, randomBytes, seal, unseal } from "./sealing.js";
 
 /** @import {Bytes} from "./sealing.js" */
-/** @import {KeptSave} from "./vault.js" */
 
 const PARTS_MIN = 8;
 const STEPS_A_DOUBLING = 4;
@@ -21,23 +20,18 @@ function padded(count) {
   return Math.max(PARTS_MIN, Math.ceil(count / step) * step);
 }
 
-/** What the names of a vault's parts begin with. @param {string} vaultName */
-export const partsPrefix = (vaultName) => `${vaultName} part `;
-
 export class KeptParts {
-  #vaultName;
+  #record;
   #prefix;
   #key;
   #partBytes;
   /** How many are stored, noise included. @type {number | undefined} */
   #count;
-  #writing = Promise.resolve();
-  #isRemoved = false;
 
-  /** @param {string} vaultName @param {KeptSave} save @param {number} partBytes */
-  constructor(vaultName, { id, key }, partBytes) {
-    this.#vaultName = vaultName;
-    this.#prefix = `${partsPrefix(vaultName)}${id} `;
+  /** @param {string} record The name of the save's. @param {string} prefix Of the parts' names. @param {number[]} key @param {number} partBytes */
+  constructor(record, prefix, key, partBytes) {
+    this.#record = record;
+    this.#prefix = prefix;
     this.#key = keyOf(Uint8Array.from(key));
     this.#partBytes = partBytes;
   }
@@ -51,29 +45,22 @@ export class KeptParts {
     return plain && plain.subarray(LENGTH_BYTES, LENGTH_BYTES + new DataView(plain.buffer).getUint32(0));
   }
 
-  /** Fails if the browser has no room, or if the vault has gone. @type {(number: number, part: Uint8Array) => Promise<void>} */
+  /** Fails if the browser has no room, or if the record has gone. @type {(number: number, part: Uint8Array) => Promise<void>} */
   async keep(number, part) {
     const plain = new Uint8Array(LENGTH_BYTES + this.#partBytes);
     this.#count ??= (await namesFrom(this.#prefix)).length;
-    for (; this.#count < padded(number + 1); this.#count++) await this.#put(this.#count, await keyOf(randomBytes(32)), plain);
+    for (; this.#count < padded(number + 1); this.#count++) await this.#store(addBeside, this.#count, await keyOf(randomBytes(32)), plain);
     new DataView(plain.buffer).setUint32(0, part.length);
     plain.set(part, LENGTH_BYTES);
-    await this.#put(number, await this.#key, plain);
+    await this.#store(putBeside, number, await this.#key, plain);
     free(plain);
   }
 
-  async remove() {
-    this.#isRemoved = true;
-    await this.#writing.catch(() => {});
-    await removeFrom(this.#prefix);
-  }
-
-  /** @type {(number: number, key: CryptoKey, plain: Bytes) => Promise<void>} */
-  async #put(number, key, plain) {
+  /** @type {(write: typeof putBeside, number: number, key: CryptoKey, plain: Bytes) => Promise<void>} */
+  async #store(write, number, key, plain) {
     const name = this.#prefix + number;
     const sealed = await seal(key, name, plain);
-    if (this.#isRemoved) throw new Error("the save was cancelled");
-    await (this.#writing = putBeside(this.#vaultName, name, sealed));
+    await write(this.#record, name, sealed);
     free(sealed);
   }
 }

@@ -1,45 +1,48 @@
 // @ts-check
 // One of the site's saves, in the client's worker. The browser is handed a file only once all of it is verified.
 
-import { Failure, noticeOf } from "../../web/assets/failure.js";
+import { noticeOf } from "../../web/assets/failure.js";
 import { free } from "../js/free.js";
-import { Helper } from "./helper.js";
+import { Gathering, NO_ROOM } from "./gathering.js";
 
-/** @import {Kept} from "./keeper.js" */
-/** @typedef {{send(receiver: object, cancelled: Promise<void>): Promise<string[]>}} Download As src/page.rs has it. */
+/** @import {About, Kept} from "./kept-saves.js" */
+/** @typedef {{storedBytes?: number, send(receiver: object, cancelled: Promise<void>): Promise<string[]>}} Download As src/page.rs has it. */
 /**
  * @typedef {object} Client
  * @property {MessagePort} page
  * @property {number} partBytes
  * @property {(link: string, cancelled: Promise<void>) => Promise<Download>} open
+ * @property {(finish: () => Promise<void>) => Promise<void>} finishing Runs that while nothing else changes what is kept.
  */
 
-const BATCH_BYTES = 1 << 20;
 /** The client waits a minute for the network by itself, so this need not grow. */
 const RETRY_MS = 2000;
-const NO_ROOM = new Failure("no-room-for-file");
 
 let lastId = 0;
 
 export class Save {
   /** @type {Kept | null} */
   #kept = null;
-  #batch = new Uint8Array();
-  #filled = 0;
-  /** How far it has come in being passed to the saver, and in being kept. */
-  #reached = { passed: 0, kept: 0 };
+  /** @type {Gathering | null} */
+  #gathering = null;
+  /** How far it has come in being kept. */
+  #keptBytes = 0;
+  /** How many bytes had been gathered when their parts were last kept. */
+  #caughtUpTo = 0;
+  #catchingUp = Promise.resolve();
   /** The kept part that is being passed on, if any. @type {Uint8Array | null | undefined} */
   #recalled;
   /** Ends a standstill. @type {(() => void) | null} */
   #goOn = null;
   /** Set while it runs. @type {(() => void) | null} */
   #cancel = null;
+  #isStopped = false;
   #client;
   #download;
 
   /**
    * It waits until it is resumed.
-   * @param {{link: string, name: string, size: number, started: number}} about
+   * @param {About} about
    * @param {Client} client
    * @param {Download} [download] If its file is open already.
    */
@@ -47,19 +50,24 @@ export class Save {
     this.about = { link, name, size, started };
     this.#client = client;
     this.#download = download;
-    this.view = { id: String(++lastId), kind: "save", name, size, started, storedBytes: null, phase: "held", done: 0, moved: 0, isKept: false };
+    this.view = { id: String(++lastId), kind: "save", name, size, started, storedBytes: download?.storedBytes ?? null, phase: "held", done: 0, moved: 0, isKept: false, canRepeat: false };
   }
 
   get isDone() {
     return this.view.phase === "done";
   }
 
-  /** From now on, what comes is kept there. @param {Kept | null} kept */
+  /** Whether this tab is the one that fetches for its record. */
+  get hasRecord() {
+    return this.#kept !== null;
+  }
+
+  /** What has come is kept there, and so is the rest. @param {Kept} kept */
   async keepIn(kept) {
-    this.#kept?.release();
+    if (this.#isStopped) return kept.release();
     this.#kept = kept;
-    this.view.isKept = kept !== null;
-    if (this.isDone) await this.discard();
+    this.view.isKept = true;
+    await this.#keepGathered();
   }
 
   pause() {
@@ -67,57 +75,64 @@ export class Save {
   }
 
   resume() {
-    if (this.isDone) return;
+    if (this.#isStopped) return;
+    if (this.isDone) return this.#gathering?.handOverAgain();
     this.view.phase = "running";
     if (this.#cancel) this.#goOn?.();
     else this.#run();
   }
 
-  /** What is kept of it stays, for a later client. */
-  stop() {
-    this.#cancel?.();
-    this.keepIn(null);
+  /** Frees the memory that holds a finished file. */
+  letGo() {
+    this.#gathering?.end();
+    this.#gathering = null;
+    this.view.canRepeat = false;
   }
 
-  /** Stops it, and deletes what is kept of it. */
-  async discard() {
-    const kept = this.#kept;
+  /** For good. What is kept of it stays, for another tab or a later client. */
+  stop() {
+    this.#isStopped = true;
     this.#cancel?.();
+    this.letGo();
+    this.#kept?.release();
+    this.#kept = null;
+  }
+
+  /** Deletes what is kept of it. */
+  async forget() {
+    await this.#kept?.remove();
     this.#kept = null;
     this.view.isKept = false;
-    await kept?.remove();
   }
 
   async #run() {
-    this.#batch = new Uint8Array(BATCH_BYTES);
-    this.#filled = this.view.done = this.view.moved = 0;
-    this.#reached = { passed: 0, kept: 0 };
+    this.#keptBytes = this.#caughtUpTo = this.view.done = this.view.moved = 0;
     this.#recalled = null;
-    const saver = new Helper(this.#client.page, { helper: "saver", name: this.about.name, size: this.about.size, isKept: this.view.isKept });
+    this.view.isKept = this.hasRecord;
     /** @type {Promise<void>} */
     const cancelled = new Promise((resolve) => (this.#cancel = resolve));
-    cancelled.then(() => saver.kill());
+    const cancel = this.#cancel;
     let isFull = false;
-    const full = () => {
+    const onFull = () => {
       isFull = true;
-      this.#cancel?.();
-      throw NO_ROOM;
+      cancel?.();
     };
-    /** @param {Uint8Array | null} bytes */
-    const pass = (bytes) => saver.exchange(bytes).catch(full);
+    const { name, size, isKept } = this.view;
+    const gathering = (this.#gathering = new Gathering(this.#client.page, { name, size, isKept }, onFull));
     try {
-      await saver.ready.catch(full);
-      const renamed = await this.#send(this.#receiver(pass), cancelled);
-      await pass(this.#batch.slice(0, this.#filled));
-      await pass(null);
-      // If this fails, the next unlocking hands the file over again.
-      await this.discard().catch(() => {});
-      Object.assign(this.view, { phase: "done", isHandedOver: true, renamed });
+      await gathering.ready;
+      const renamed = await this.#send(this.#receiver(gathering), cancelled);
+      const canRepeat = await gathering.handOver();
+      await this.#client.finishing(async () => {
+        // If this fails, the next unlocking hands the file over again.
+        await this.forget().catch(() => {});
+        Object.assign(this.view, { phase: "done", isHandedOver: true, canRepeat, renamed });
+      });
     } catch (error) {
       Object.assign(this.view, { phase: "failed", error: noticeOf(isFull ? NO_ROOM : error) });
     }
-    this.#batch = new Uint8Array();
-    this.#cancel?.();
+    if (!this.view.canRepeat) this.letGo();
+    cancel?.();
     this.#cancel = null;
   }
 
@@ -126,35 +141,42 @@ export class Save {
     for (;;) {
       try {
         this.#download ??= await this.#client.open(this.about.link, cancelled);
+        this.view.storedBytes = this.#download.storedBytes ?? null;
         return await this.#download.send(receiver, cancelled);
       } catch (error) {
-        if (/** @type {Error} */ (error).name !== "Outage" || this.#reached.passed > 0) throw error;
+        if (/** @type {Error} */ (error).name !== "Outage" || this.#gathering?.size) throw error;
         await this.#waitAfter(/** @type {Error} */ (error));
       }
     }
   }
 
-  /** crates/reading's `Receiver`. @param {(bytes: Uint8Array) => Promise<unknown>} pass */
-  #receiver(pass) {
+  /** crates/reading's `Receiver`. @param {Gathering} gathering */
+  #receiver(gathering) {
+    /** @type {(bytes: Uint8Array, content?: [number, number]) => Promise<void>} */
+    const take = async (bytes, content) => {
+      const count = bytes.length;
+      await gathering.add(bytes, content);
+      free(bytes);
+      await this.#advance(this.#recalled ? 0 : count);
+    };
     return {
-      take: (/** @type {Uint8Array} */ bytes) => this.#take(bytes, pass),
+      take,
+      takeContent: (/** @type {Uint8Array} */ bytes, /** @type {number} */ start, /** @type {number} */ end) => take(bytes, [start, end]),
       waitAfter: (/** @type {Error} */ error) => this.#waitAfter(error),
       isKeeping: () => this.view.isKept,
       has: async (/** @type {number} */ number) => {
+        await this.#keepGathered();
         const part = await this.#kept?.parts.recall(number);
-        this.#reached.kept = number * this.#client.partBytes + (part?.length ?? 0);
+        this.#keptBytes = number * this.#client.partBytes + (part?.length ?? 0);
         free(part);
         await this.#advance(0);
         return Boolean(part);
       },
       countForKeeping: (/** @type {number} */ count) => {
-        this.#reached.kept += count;
+        this.#keptBytes += count;
         return this.#advance(count);
       },
-      keep: async (/** @type {number} */ number, /** @type {Uint8Array} */ part) => {
-        await this.#kept?.parts.keep(number, part).catch(() => (this.view.isKept = false));
-        free(part);
-      },
+      keep: async (/** @type {number} */ number, /** @type {Uint8Array} */ part) => this.#keep(number, part),
       recall: async (/** @type {number} */ number) => {
         // The client has copied the last by now.
         free(this.#recalled);
@@ -163,25 +185,31 @@ export class Save {
     };
   }
 
-  /** @type {(bytes: Uint8Array, pass: (bytes: Uint8Array) => Promise<unknown>) => Promise<void>} */
-  async #take(bytes, pass) {
-    for (let rest = bytes; rest.length > 0; ) {
-      const part = rest.subarray(0, BATCH_BYTES - this.#filled);
-      this.#batch.set(part, this.#filled);
-      rest = rest.subarray(part.length);
-      this.#filled = (this.#filled + part.length) % BATCH_BYTES;
-      if (this.#filled === 0) await pass(this.#batch.slice());
-    }
-    const count = bytes.length;
-    free(bytes);
-    this.#reached.passed += count;
-    await this.#advance(this.#recalled ? 0 : count);
+  /** Without room it goes on, and the page says that it is not kept. @type {(number: number, part: Uint8Array) => Promise<void>} */
+  async #keep(number, part) {
+    await this.#kept?.parts.keep(number, part).catch(() => (this.view.isKept = false));
+    free(part);
+  }
+
+  /** Keeps what came before the passphrase did. */
+  #keepGathered() {
+    const catchUp = async () => {
+      const gathering = this.#gathering;
+      if (!gathering || gathering.size === this.#caughtUpTo) return;
+      this.#caughtUpTo = gathering.size;
+      for (const [number, blob] of await gathering.parts(this.#client.partBytes)) {
+        if (!this.view.isKept || !this.#kept) return;
+        if (!(await this.#kept.parts.recall(number))) await this.#keep(number, new Uint8Array(await blob.arrayBuffer()));
+      }
+    };
+    // A part that cannot be read back is fetched again, should the tab be closed.
+    return (this.#catchingUp = this.#catchingUp.then(catchUp).catch(() => {}));
   }
 
   /** Shows how far it has come, and stands still while it is paused. @param {number} fetched */
   async #advance(fetched) {
     const { view } = this;
-    view.done = Math.min(view.size, Math.max(this.#reached.passed, this.#reached.kept));
+    view.done = Math.min(view.size, Math.max(this.#gathering?.size ?? 0, this.#keptBytes));
     view.moved += fetched;
     if (view.phase === "waiting" && fetched > 0) view.phase = "running";
     if (view.phase === "paused") await this.#standStill();

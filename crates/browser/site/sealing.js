@@ -34,3 +34,13 @@ export async function unseal(key, name, sealed) {
   const plain = crypto.subtle.decrypt(mode(sealed.subarray(0, NONCE_BYTES), name), key, sealed.subarray(NONCE_BYTES));
   return plain.then((it) => new Uint8Array(it), () => null);
 }
+
+/** Gives a way to make names that tell nothing of their texts without `bytes`. @type {(bytes: Bytes) => Promise<(text: string) => Promise<string>>} */
+export async function disguiser(bytes) {
+  const key = await crypto.subtle.importKey("raw", bytes, "HKDF", false, ["deriveBits"]);
+  const encoder = new TextEncoder();
+  return async (text) => {
+    const mode = { name: "HKDF", hash: "SHA-256", salt: encoder.encode(text), info: encoder.encode("lanternshelf-record-name") };
+    return new BigUint64Array(await crypto.subtle.deriveBits(mode, key, 128)).join("-");
+  };
+}

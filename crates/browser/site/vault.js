@@ -1,21 +1,21 @@
 // @ts-check
-// The one record that holds a reader's follows and list of unfinished saves, under a passphrase.
+// The one record that holds a reader's follows, under a passphrase. Its key seals kept-saves.js's records too.
 //
 // It is a salt, and then sealed: the length of some JSON, that JSON, the client's snapshot of its feeds, and zeros.
 
 import { Failure } from "../../web/assets/failure.js";
 import { recallBytes, replaceBytes } from "../js/storage.js";
-import { keyOf, randomBytes, seal, unseal } from "./sealing.js";
+import { disguiser, keyOf, randomBytes, seal, unseal } from "./sealing.js";
 
 /** @import {Bytes} from "./sealing.js" */
 /**
  * `key` seals its parts. It is random, since a file's own key may be public.
  * @typedef {{id: string, key: number[], link: string, name: string, size: number, started: number}} KeptSave
  */
-/** @typedef {{follows: string[], saves: KeptSave[], snapshot: Bytes}} Contents */
+/** @typedef {{follows: string[], saves: KeptSave[], snapshot: Bytes}} Contents `saves` are those of format 1, until they have records. */
 
-/** Of the JSON and of the parts that it lists. */
-const FORMAT = 1;
+/** Of the JSON, and of the saves' records and parts. */
+const FORMAT = 2;
 const SALT_BYTES = 16;
 const LENGTH_BYTES = 4;
 /** Its length is this or a double of it, and so says little of what is kept. */
@@ -29,9 +29,10 @@ export class Vault {
   #salt;
   #key;
 
-  /** @param {string} name @param {Bytes} salt @param {CryptoKey} key */
-  constructor(name, salt, key) {
+  /** @param {string} name @param {Bytes} salt @param {CryptoKey} key @param {(text: string) => Promise<string>} disguise */
+  constructor(name, salt, key, disguise) {
     this.name = name;
+    this.disguise = disguise;
     this.#salt = salt;
     this.#key = key;
   }
@@ -44,12 +45,27 @@ export class Vault {
 
   static newSalt = () => randomBytes(SALT_BYTES);
 
-  /** Makes it if there is none. `key` is the passphrase, stretched with `salt`. @type {(name: string, salt: Bytes, key: Bytes) => Promise<Vault>} */
-  static async open(name, salt, key) {
-    const vault = new Vault(name, salt, await keyOf(key));
-    await replaceBytes(name, true, NOTHING, await vault.#encode({ follows: [], saves: [], snapshot: NOTHING }));
-    if (!(await vault.#decode(await recallBytes(name, true)))) throw new Failure("that-is-not-the-passphrase");
+  /**
+   * `key` is the passphrase, stretched with `salt`. Only if that `isNew` is a vault made where there is none.
+   * @type {(name: string, salt: Bytes, key: Bytes, isNew: boolean) => Promise<Vault>}
+   */
+  static async open(name, salt, key, isNew) {
+    const vault = new Vault(name, salt, await keyOf(key), await disguiser(key));
+    if (isNew) await replaceBytes(name, true, NOTHING, await vault.#encode({ follows: [], saves: [], snapshot: NOTHING }));
+    const stored = await recallBytes(name, true);
+    if (stored.length === 0) throw new Gone("kept-is-deleted");
+    if (!(await vault.#decode(stored))) throw new Failure("that-is-not-the-passphrase");
     return vault;
+  }
+
+  /** @param {string} name @param {Bytes} plain */
+  seal(name, plain) {
+    return seal(this.#key, name, plain);
+  }
+
+  /** @param {string} name @param {Bytes} sealed */
+  unseal(name, sealed) {
+    return unseal(this.#key, name, sealed);
   }
 
   async read() {
@@ -79,7 +95,7 @@ export class Vault {
     new DataView(plain.buffer).setUint32(0, text.length);
     plain.set(text, LENGTH_BYTES);
     plain.set(snapshot, LENGTH_BYTES + text.length);
-    const sealed = await seal(this.#key, this.name, plain);
+    const sealed = await this.seal(this.name, plain);
     const stored = new Uint8Array(SALT_BYTES + sealed.length);
     stored.set(this.#salt);
     stored.set(sealed, SALT_BYTES);
@@ -88,11 +104,11 @@ export class Vault {
 
   /** @type {(stored: Uint8Array) => Promise<Contents | null>} */
   async #decode(stored) {
-    const plain = await unseal(this.#key, this.name, stored.slice(SALT_BYTES));
+    const plain = await this.unseal(this.name, stored.slice(SALT_BYTES));
     if (!plain) return null;
     const end = LENGTH_BYTES + new DataView(plain.buffer).getUint32(0);
     const { format, follows, saves, snapshotBytes } = JSON.parse(new TextDecoder().decode(plain.subarray(LENGTH_BYTES, end)));
-    if (format !== FORMAT) throw new Failure("your-follows-and-saves-were");
+    if (format > FORMAT) throw new Failure("your-follows-and-saves-were");
     return { follows, saves, snapshot: plain.slice(end, end + snapshotBytes) };
   }
 }

@@ -1,6 +1,7 @@
 //! What `site/calls.js` can ask of the client. The answers are `shelf_reading`'s, as on the local page.
 
 use std::{
+    ops::Range,
     pin::pin,
     rc::Rc,
     sync::{Arc, OnceLock},
@@ -45,6 +46,13 @@ extern "C" {
 
     #[wasm_bindgen(catch, method, js_name = take)]
     async fn pass_on(this: &Saver, bytes: Uint8Array) -> Result<(), JsValue>;
+    #[wasm_bindgen(catch, method, js_name = takeContent)]
+    async fn pass_content_on(
+        this: &Saver,
+        bytes: Uint8Array,
+        start: f64,
+        end: f64,
+    ) -> Result<(), JsValue>;
     #[wasm_bindgen(method, js_name = waitAfter)]
     async fn stand_still(this: &Saver, failure: JsValue);
     #[wasm_bindgen(method, js_name = isKeeping)]
@@ -250,6 +258,11 @@ impl Download {
         self.0.size as f64
     }
 
+    #[wasm_bindgen(getter, js_name = storedBytes)]
+    pub fn stored_bytes(&self) -> Option<f64> {
+        self.0.stored_bytes.map(|bytes| bytes as f64)
+    }
+
     pub fn send(&self, saver: Saver, cancelled: Promise) -> Promise {
         let (download, room) = (self.0.clone(), self.1.clone());
         until(cancelled, async move {
@@ -273,10 +286,12 @@ impl Stream {
 
 impl Receiver for Saver {
     async fn take(&self, bytes: &[u8]) {
-        // A saver that fails cancels the download, which must not seem to go on meanwhile.
-        if self.pass_on(bytes.into()).await.is_err() {
-            std::future::pending().await
-        }
+        stay_if_failed(self.pass_on(bytes.into()).await).await;
+    }
+
+    async fn take_content(&self, bytes: &[u8], content: Range<u64>) {
+        let (start, end) = (content.start as f64, content.end as f64);
+        stay_if_failed(self.pass_content_on(bytes.into(), start, end).await).await;
     }
 
     async fn wait_after(&self, failure: &Refusal) {
@@ -302,6 +317,13 @@ impl Receiver for Saver {
     async fn recall(&self, number: u64) -> Option<Bytes> {
         let part = self.recall_part(number as f64).await.dyn_into::<Uint8Array>();
         Some(part.ok()?.to_vec().into())
+    }
+}
+
+/// A saver that fails cancels the download, which must not seem to go on meanwhile.
+async fn stay_if_failed(outcome: Result<(), JsValue>) {
+    if outcome.is_err() {
+        std::future::pending().await
     }
 }
 

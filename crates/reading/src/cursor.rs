@@ -68,6 +68,25 @@ impl Cursor {
         Some(self.take(range, room, receiver).await)
     }
 
+    /// Gives `receiver` the `output` that was made of `content`, the bytes that were read last.
+    pub(crate) async fn pass_on(&self, output: &[u8], content: &[u8], receiver: &impl Receiver) {
+        if self.keeping == Keeping::NotYet && output.ends_with(content) {
+            let start = self.position.saturating_sub(content.len() as u64);
+            receiver.take_content(output, start..self.position).await;
+        } else {
+            receiver.take(output).await;
+        }
+    }
+
+    /// If `receiver` has just begun to keep, gives it `read`: all of the content so far.
+    pub(crate) async fn keep_earlier(&self, read: &[u8], receiver: &impl Receiver) {
+        if self.keeping == Keeping::NotYet && receiver.is_keeping() {
+            for (number, part) in (0..).zip(read.chunks_exact(KEPT_PART_BYTES as usize)) {
+                receiver.keep(number, part).await;
+            }
+        }
+    }
+
     /// Nothing is passed on meanwhile, so the only copy of a long download is the kept one.
     async fn keep_the_rest(&mut self, room: &Room, receiver: &impl Receiver) {
         let (position, size) = (self.position, self.content.size());

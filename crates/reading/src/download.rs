@@ -23,6 +23,11 @@ pub type Parts = BoxStream<'static, Answer<Bytes>>;
 pub trait Receiver {
     /// Nothing more is asked of the network until this returns.
     fn take(&self, bytes: &[u8]) -> impl Future<Output = ()>;
+    /// As `take`, for bytes that end with this range of the content. A receiver that begins to keep
+    /// later is given only the parts that are still to come, and can make the others from these.
+    fn take_content(&self, bytes: &[u8], _content: Range<u64>) -> impl Future<Output = ()> {
+        self.take(bytes)
+    }
     /// The network has failed. If this returns, the download goes on from where it was.
     fn wait_after(&self, failure: &Refusal) -> impl Future<Output = ()>;
 
@@ -57,6 +62,8 @@ pub struct Download {
     pub name: String,
     /// Of its files. A zip adds its own records.
     pub size: u64,
+    /// About how many bytes the network sends for it, if that is known.
+    pub stored_bytes: Option<u64>,
     browser: Browser,
     node: Node,
 }
@@ -101,7 +108,8 @@ impl Room {
             Node::Folder(folder) => (".zip", folder.totals().bytes),
         };
         let name = names::save_name((names::save_name(name) + ending).as_bytes());
-        Ok(Download { name, size, browser: item.browser.clone(), node })
+        let stored_bytes = item.publication().stored_bytes().filter(|_| path.is_empty());
+        Ok(Download { name, size, stored_bytes, browser: item.browser.clone(), node })
     }
 }
 
@@ -161,7 +169,7 @@ impl Download {
             let mut content = config.wrap(&mut entry);
             while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
                 content.write_all(&bytes)?;
-                receiver.take(&written.0.take()).await;
+                cursor.pass_on(&written.0.take(), &bytes, receiver).await;
             }
             let (_, checksum) = content.finish()?;
             entry.finish(checksum)?;
@@ -209,7 +217,7 @@ async fn send_file(file: &File, room: &Room, receiver: &impl Receiver) -> anyhow
     };
     let (mut cursor, mut range) = (Cursor::keeping(content), 0..file.size());
     while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
-        receiver.take(&bytes).await;
+        cursor.pass_on(&bytes, &bytes, receiver).await;
     }
     Ok(())
 }
@@ -230,6 +238,7 @@ async fn unpacked(
     let (mut range, mut cursor, mut packed) = (0..content.size(), cursor_over(content), Vec::new());
     while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
         packed.extend_from_slice(&bytes);
+        cursor.keep_earlier(&packed, receiver).await;
     }
     let member = member.clone();
     Ok(Content::Held(room.host().blocking(move || member.unpack(&packed)).await?.into()))

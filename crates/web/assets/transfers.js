@@ -23,6 +23,7 @@ const KEY_IS_LEFT = t("until-you-copy-post");
 const KEY_STAYS_LEFT =
   t("the-client-stopped-first");
 const FAILURES = { save: t("failed-no-file-was-saved"), publish: t("failed-there-is-no-key"), post: t("failed-the-post") };
+const PROCEEDING = { paused: t("resume"), held: t("resume-now"), elsewhere: t("go-on-in-this-tab"), failed: t("try-again"), done: t("download-it-again") };
 /** The question, and the answer that agrees. */
 const CANCELLING = {
   save: [t("cancel-this-save"), t("cancel-the-save")],
@@ -102,6 +103,7 @@ class Row {
     setText(this.origin, joined(facts, t("between-facts")));
     setText(this.detail, this.describe());
     if (transfer.phase !== this.element.dataset.phase) this.enterPhase();
+    else if (transfer.isHandedOver) this.main.hidden = !transfer.canRepeat;
     if (transfer.key) this.advise(transfer.resumable ? KEY_IS_LEFT : KEY_IS_GONE);
   }
 
@@ -114,12 +116,12 @@ class Row {
     if (this.element.dataset.phase && !isMoving(this.transfer)) announce(t("transfer-news", { name, news: this.detail.textContent }));
     this.element.dataset.phase = phase;
     this.detail.className = `detail ${phase === "failed" ? "error" : "quiet"}`;
-    relabel(this.main, outdated ? t("review-again") : ({ paused: t("resume"), held: t("resume-now"), failed: t("try-again") }[phase] ?? t("pause")), this.about());
+    relabel(this.main, outdated ? t("review-again") : (PROCEEDING[phase] ?? t("pause")), this.about());
     relabel(this.elsewhere, t("save-elsewhere"), this.about());
     relabel(this.remove, phase === "done" ? t("clear") : t("cancel"), this.about());
     const focused = document.activeElement;
-    this.main.hidden = phase === "done" || (kind === "post" && phase !== "failed");
-    this.bar.hidden = phase === "done" || kind === "post";
+    this.main.hidden = (phase === "done" && !this.transfer.canRepeat) || (kind === "post" && phase !== "failed");
+    this.bar.hidden = phase === "done" || phase === "elsewhere" || kind === "post";
     this.elsewhere.hidden = kind !== "save" || phase !== "failed";
     // Not the button beside it, which a key press meant for this one would then set off.
     if (focused.hidden) byId("transfers-title").focus({ preventScroll: true });
@@ -150,6 +152,8 @@ class Row {
         return t("collecting-the-servers-receipts");
       case "held":
         return t("save-is-held");
+      case "elsewhere":
+        return t("another-tab-is-saving");
       case "waiting":
         return joined([kind === "save" ? t("save-is-waiting", { amount }) : t("publish-is-waiting", { amount }), phraseOf(error)], "\n");
       case "paused":

@@ -207,6 +207,8 @@ transfer-news = { $name }: { $news }
 review-again = إعادة المراجعة
 resume = استئناف
 resume-now = استئناف الآن
+download-it-again = تنزيله مجددًا
+go-on-in-this-tab = المتابعة في هذا التبويب
 pause = إيقاف مؤقت
 save-elsewhere = الحفظ في مكان آخر
 clear = مسح
@@ -218,6 +220,7 @@ fetching = جارٍ الجلب: { $amount }
 publishing = جارٍ النشر: { $amount }
 collecting-the-servers-receipts = جارٍ جمع إيصالات الخوادم…
 save-is-held = سيستمر هذا الحفظ تلقائيًا خلال دقيقة. البدء في وقت عشوائي يخفيك أفضل.
+another-tab-is-saving = عملية الحفظ هذه في تبويب آخر. ستستمر هنا عند إغلاق ذلك التبويب.
 save-is-waiting = لا يصل شيء، وقد وصل { $amount }. سيستمر هذا الحفظ تلقائيًا فور استجابة الشبكة.
 publish-is-waiting = لا يُرسَل شيء، وقد أُرسل { $amount }. سيستمر هذا النشر تلقائيًا فور استجابة الشبكة.
 paused-at = متوقف مؤقتًا عند { $amount }.
@@ -823,7 +826,7 @@ unlock-your-follows-and-unfinished = فتح قفل قنواتك وعمليات �
 vault-is-kept = قنواتك وعمليات الحفظ غير المكتملة محتفَظ بها
 vault-is-made = أصبحت قنواتك وعمليات الحفظ غير المكتملة محتفَظًا بها.
 vault-is-unlocked = فُتح قفل قنواتك وعمليات الحفظ غير المكتملة.
-what-is-on-this-page = يبقى ما في هذه الصفحة إلى أن تغلقها. وما بقي مقفلًا يضيع نهائيًا.
+what-is-on-this-page = تنتهي عمليات الحفظ المحتفَظ بها ويُحذف ما وصل منها. تبقى القنوات التي في هذه الصفحة إلى أن تغلقها. وكل ما لا يزال مقفلًا يضيع نهائيًا.
 delete-the-kept-follows-and-saves = هل تحذف القنوات وعمليات الحفظ المحتفَظ بها؟
 
 ## site/main.js

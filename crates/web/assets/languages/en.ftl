@@ -210,6 +210,8 @@ transfer-news = { $name }: { $news }
 review-again = Review again
 resume = Resume
 resume-now = Resume now
+download-it-again = Download it again
+go-on-in-this-tab = Go on in this tab
 pause = Pause
 save-elsewhere = Save elsewhere
 clear = Clear
@@ -221,6 +223,7 @@ fetching = Fetching: { $amount }
 publishing = Publishing: { $amount }
 collecting-the-servers-receipts = Collecting the servers' receipts…
 save-is-held = This save goes on by itself within a minute. To start at a random time hides you better.
+another-tab-is-saving = Another tab has this save. It goes on here once that tab is closed.
 save-is-waiting = Nothing is arriving, at { $amount }. This save goes on by itself as soon as the network answers.
 publish-is-waiting = Nothing is going up, at { $amount }. This publish goes on by itself as soon as the network answers.
 paused-at = Paused at { $amount }.
@@ -974,7 +977,7 @@ unlock-your-follows-and-unfinished = Unlock your follows and unfinished saves
 vault-is-kept = Your follows and unfinished saves are kept
 vault-is-made = Your follows and unfinished saves are now kept.
 vault-is-unlocked = Your follows and unfinished saves are unlocked.
-what-is-on-this-page = What is on this page stays until you close it. Anything that is still locked is gone for good.
+what-is-on-this-page = Kept saves end, and what has come of them is deleted. The follows on this page stay until you close it. Anything that is still locked is gone for good.
 delete-the-kept-follows-and-saves = Delete the kept follows and saves?
 
 ## site/main.js

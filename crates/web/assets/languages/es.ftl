@@ -207,6 +207,8 @@ transfer-news = { $name }: { $news }
 review-again = Revisar de nuevo
 resume = Reanudar
 resume-now = Reanudar ahora
+download-it-again = Descargar de nuevo
+go-on-in-this-tab = Continuar en esta pestaña
 pause = Pausar
 save-elsewhere = Guardar en otro lugar
 clear = Quitar
@@ -218,6 +220,7 @@ fetching = Descargando: { $amount }
 publishing = Publicando: { $amount }
 collecting-the-servers-receipts = Reuniendo los recibos de los servidores…
 save-is-held = Esta descarga continuará sola en menos de un minuto. Empezar en un momento al azar te oculta mejor.
+another-tab-is-saving = Otra pestaña tiene esta descarga. Continuará aquí cuando se cierre esa pestaña.
 save-is-waiting = No está llegando nada; van { $amount }. Esta descarga continuará sola en cuanto la red responda.
 publish-is-waiting = No se está enviando nada; van { $amount }. Esta publicación continuará sola en cuanto la red responda.
 paused-at = En pausa en { $amount }.
@@ -971,7 +974,7 @@ unlock-your-follows-and-unfinished = Desbloquear tus canales y descargas sin ter
 vault-is-kept = Tus canales y descargas sin terminar se conservan
 vault-is-made = Tus canales y descargas sin terminar ya se conservan.
 vault-is-unlocked = Tus canales y descargas sin terminar están desbloqueados.
-what-is-on-this-page = Lo que hay en esta página sigue aquí hasta que la cierres. Lo que siga bloqueado se pierde para siempre.
+what-is-on-this-page = Las descargas conservadas terminan y se elimina lo que ha llegado de ellas. Los canales de esta página siguen aquí hasta que la cierres. Lo que siga bloqueado se pierde para siempre.
 delete-the-kept-follows-and-saves = ¿Eliminar los canales y descargas conservados?
 
 ## site/main.js

@@ -207,6 +207,8 @@ transfer-news = { $name }：{ $news }
 review-again = 重新检查
 resume = 继续
 resume-now = 立即继续
+download-it-again = 再次下载
+go-on-in-this-tab = 在此标签页继续
 pause = 暂停
 save-elsewhere = 保存到别处
 clear = 清除
@@ -218,6 +220,7 @@ fetching = 正在获取：{ $amount }
 publishing = 正在发布：{ $amount }
 collecting-the-servers-receipts = 正在收集服务器的回执…
 save-is-held = 这次保存会在一分钟内自动继续。在随机时刻开始能更好地隐藏你。
+another-tab-is-saving = 另一个标签页正在处理这次保存。那个标签页关闭后，它会在这里继续。
 save-is-waiting = 没有数据到达，进度 { $amount }。网络一有响应，这次保存就会自动继续。
 publish-is-waiting = 没有数据发出，进度 { $amount }。网络一有响应，这次发布就会自动继续。
 paused-at = 已暂停，进度 { $amount }。
@@ -823,7 +826,7 @@ unlock-your-follows-and-unfinished = 解锁你的关注和未完成的保存
 vault-is-kept = 你的关注和未完成的保存已保留
 vault-is-made = 你的关注和未完成的保存现已保留。
 vault-is-unlocked = 你的关注和未完成的保存已解锁。
-what-is-on-this-page = 本页面上的内容会留到你关闭它为止。仍处于锁定状态的将永久丢失。
+what-is-on-this-page = 保留的保存任务会结束，已收到的部分会被删除。本页面上的关注会留到你关闭它为止。仍处于锁定状态的将永久丢失。
 delete-the-kept-follows-and-saves = 要删除保留的关注和保存任务吗？
 
 ## site/main.js
