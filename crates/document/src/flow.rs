@@ -3,12 +3,15 @@
 //! A table that is shown lies between [`TABLE`] and [`TABLE_END`], and the page draws it. There a
 //! tab ends each cell, a line break ends each row, and U+2028 ends a line within a cell.
 
-use crate::{office::draft::Look, wrapping::runs_on};
+use crate::{links::Link, office::draft::Look, wrapping::runs_on};
 
 const TABLE: char = '\u{1c}';
 const TABLE_END: char = '\u{1d}';
 /// A cell starts with one for each of the empty cells after it that it also covers.
 const WIDER: char = '\u{1f}';
+/// Stands in each place that a cell of an earlier row covers.
+const MERGED: &str = "⟦merged with the cell above⟧";
+const JOINED: &str = "⟦merged with the cell before⟧";
 /// No cell covers a column beyond these, other than its own.
 const COLUMNS_MAX: usize = 256;
 
@@ -37,6 +40,10 @@ pub enum Step {
         columns: usize,
         rows: usize,
     },
+    /// The cell that has just begun is a part of the one above it.
+    Merged,
+    /// It is a part of the one before it, which could not know that.
+    Joined,
     End,
 }
 
@@ -50,6 +57,7 @@ pub struct Flow {
     tables: Vec<Grid>,
     /// How many of them have a cell yet.
     begun: usize,
+    link: Option<Link>,
 }
 
 #[derive(Default)]
@@ -63,6 +71,18 @@ struct Grid {
     free_from: Vec<usize>,
 }
 
+impl Grid {
+    /// Ends the cells before `column`, and marks each place up to it that a cell above covers.
+    fn move_to(&mut self, column: usize, text: &mut String) {
+        for at in self.column..=column {
+            text.extend((at > self.column).then_some('\t'));
+            if at >= self.next_column && self.free_from.get(at).is_some_and(|it| *it > self.row) {
+                *text += MERGED;
+            }
+        }
+    }
+}
+
 impl Flow {
     pub fn new(is_shown: bool) -> Self {
         Self { is_shown, ..Self::default() }
@@ -74,6 +94,7 @@ impl Flow {
     }
 
     pub fn finish(mut self) -> String {
+        self.end_link();
         self.text.extend(std::iter::repeat_n(TABLE_END, self.begun));
         self.text
     }
@@ -85,6 +106,23 @@ impl Flow {
     /// Ends a remark such as `[deleted: `, before any gap.
     pub fn close_remark(&mut self) {
         self.text.push(']');
+    }
+
+    /// What is written from here on leads to `address`.
+    pub fn begin_link(&mut self, address: &str) {
+        if self.is_shown {
+            self.end_link();
+            self.link = Link::to(address);
+        }
+    }
+
+    /// Its mark follows its last word, before any gap.
+    pub fn end_link(&mut self) {
+        if let Some(mark) = self.link.take().and_then(|it| it.mark()) {
+            let gap = std::mem::replace(&mut self.gap, Gap::Space);
+            self.write(&mark);
+            self.gap = gap;
+        }
     }
 
     pub fn write(&mut self, words: &str) {
@@ -113,6 +151,10 @@ impl Flow {
             self.text += gap;
             return look.tag(words, &mut self.text);
         }
+        if let Some(link) = &mut self.link {
+            link.add_words(gap);
+            link.add_words(words);
+        }
         self.text.extend(gap.chars().chain(words.chars()).map(|it| match it {
             TABLE | TABLE_END | WIDER => ' ',
             '\t' if self.begun > 0 => ' ',
@@ -122,7 +164,14 @@ impl Flow {
     }
 
     pub fn step(&mut self, step: Step) {
+        if matches!(step, Step::Group | Step::Row | Step::End) {
+            self.end_row();
+        }
         match (step, self.tables.last_mut()) {
+            (Step::Merged | Step::Joined, Some(_)) => {
+                self.write(if matches!(step, Step::Merged) { MERGED } else { JOINED });
+                return self.gap(Gap::Space);
+            }
             (Step::Table, _) if self.is_shown => self.tables.push(Grid::default()),
             (Step::Group, Some(grid)) => (grid.is_in_row, grid.free_from) = (false, Vec::new()),
             (Step::Row, Some(grid)) => grid.is_in_row = false,
@@ -140,6 +189,15 @@ impl Flow {
         self.gap(Gap::Line);
     }
 
+    /// Marks the places after a row's last cell that cells above cover.
+    fn end_row(&mut self) {
+        let Some(grid) = self.tables.last_mut().filter(|it| it.is_in_row) else { return };
+        let last = grid.free_from.iter().rposition(|it| *it > grid.row);
+        if let Some(last) = last.filter(|it| *it >= grid.next_column) {
+            grid.move_to(last, &mut self.text);
+        }
+    }
+
     fn cell(&mut self, columns: usize, rows: usize) {
         let Some(grid) = self.tables.last_mut() else { return };
         if !std::mem::replace(&mut grid.is_in_row, true) {
@@ -155,7 +213,7 @@ impl Flow {
         let covered = grid.free_from.iter().skip(grid.next_column).take_while(|it| **it > grid.row);
         let column = grid.next_column + covered.count();
         let end = column.saturating_add(columns).min(COLUMNS_MAX).max(column + 1);
-        self.text.extend(std::iter::repeat_n('\t', column - grid.column));
+        grid.move_to(column, &mut self.text);
         self.text.extend(std::iter::repeat_n(WIDER, end - column - 1));
         if rows > 1 && end <= COLUMNS_MAX {
             grid.free_from.resize(grid.free_from.len().max(end), 0);

@@ -11,6 +11,7 @@ mod extract;
 mod flow;
 mod kind;
 mod level;
+mod links;
 mod mail;
 mod margins;
 mod markup;

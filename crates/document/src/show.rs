@@ -6,10 +6,11 @@ use crate::{
     Attachment, Document, Error, Kind, Result, SHOWN_ATTACHMENTS_MAX, SHOWN_BYTES_MAX,
     SHOWN_CELLS_MAX, Shown, Table, decode,
     escapes::has_encoded_part,
+    links::Link,
     mail::{Mail, messages},
     markup,
     office::{self, draft::NOT_SHOWN},
-    sheets::{self, Cell, Hidden, HiddenCells, Sink},
+    sheets::{self, Area, Cell, Hidden, HiddenCells, Sink},
     tables,
 };
 
@@ -79,6 +80,10 @@ impl Table {
         row.saturating_sub(self.rows.len()).saturating_add(column.saturating_sub(width))
     }
 
+    fn text_at(&self, row: usize, column: usize) -> &str {
+        self.rows.get(row).and_then(|it| it.get(column)).map_or("", String::as_str)
+    }
+
     /// The table grows to hold it.
     fn cell_at(&mut self, row: usize, column: usize) -> &mut String {
         self.rows.resize(self.rows.len().max(row + 1), Vec::new());
@@ -109,6 +114,38 @@ impl Sink for Book<'_> {
         if self.room.take(empty + 1, mark.len()) {
             let text = table.cell_at(row, column);
             text.extend([if text.is_empty() { "" } else { " " }, mark]);
+        }
+    }
+
+    fn link(&mut self, row: usize, column: usize, address: &str) {
+        let Some((table, mut link)) = self.tables.last().zip(Link::to(address)) else { return };
+        link.add_words(table.text_at(row, column));
+        self.mark(row, column, &link.mark().unwrap_or_default());
+    }
+
+    /// No row or column is added for a mark, since it would hold nothing else.
+    fn merge(&mut self, areas: &[Area]) {
+        let Some(table) = self.tables.last_mut() else { return };
+        let (height, width) =
+            (table.rows.len(), table.rows.iter().map(Vec::len).max().unwrap_or(0));
+        for &[top, bottom, left, right] in areas {
+            if table.text_at(top, left).is_empty() {
+                continue;
+            }
+            let mark = format!("⟦merged with: {}⟧", sheets::cell_name(top, left));
+            let columns = left..=right.min(width - 1);
+            let rows = top..=bottom.min(height - 1);
+            for (row, column) in
+                rows.flat_map(|row| columns.clone().map(move |it| (row, it))).skip(1)
+            {
+                if !self.room.take(table.gap_before(row, column) + 1, mark.len()) {
+                    return;
+                }
+                // The file may have a value here, which the merged cell lies over.
+                let text = table.cell_at(row, column);
+                *text =
+                    if text.is_empty() { mark.clone() } else { format!("{mark} [hidden: {text}]") };
+            }
         }
     }
 

@@ -24,7 +24,8 @@ export function tableReader(tables, sought) {
   };
   const tabs = tables.map(({ name, isHidden }, index) => make("button", { onclick: () => choose(index) }, foreign(name || t("sheet-number", { number: index + 1 })), isHidden && " ", isHidden && t("sheet-is-hidden")));
   choose(Math.max(0, tables.findIndex((table) => soughtRow(table) >= 0)));
-  return make("div", {}, tables.length > 1 && make("p", { className: "sheets actions", role: "group", ariaLabel: t("sheets") }, ...tabs), place);
+  // An only sheet has its tab too, since its name may say "Draft". A CSV file has no name.
+  return make("div", {}, (tables.length > 1 || tables[0].name !== "") && make("p", { className: "sheets actions", role: "group", ariaLabel: t("sheets") }, ...tabs), place);
 }
 
 function sheet({ name, rows, spellings, notes }, firstRow, sought) {

@@ -27,7 +27,8 @@ pub fn stand_in(tag: &Tag, style: Style) -> Option<String> {
         "input" if attribute(tag, "type") == Some("image") => "picture",
         "video" => "video",
         "audio" => "sound",
-        "object" | "embed" | "iframe" | "frame" => "object",
+        "meter" | "progress" => "control",
+        "object" | "applet" | "embed" | "iframe" | "frame" => "object",
         _ if has_background => "background picture",
         _ => return None,
     };

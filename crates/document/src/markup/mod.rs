@@ -176,6 +176,12 @@ impl State {
         match &*tag.name {
             "li" => self.margin.label = self.open.label(tag, style),
             "q" => self.write("“"),
+            "a" => self.flow.begin_link(attribute(tag, "href").unwrap_or_default()),
+            "area" if let Some(address) = attribute(tag, "href") => {
+                self.flow.begin_link(address);
+                self.write("⟦control⟧");
+                self.flow.end_link();
+            }
             _ => {}
         }
         if let Some(mark) = marks::stand_in(tag, style) {
@@ -220,6 +226,9 @@ impl State {
         let is_start = tag.kind == TagKind::StartTag;
         if self.flow.is_shown && !is_start && name == "q" {
             self.write("”");
+        }
+        if name == "a" {
+            self.flow.end_link();
         }
         let style = if is_start { self.open.sheet.style_of(tag) } else { Style::default() };
         let edge = if is_start { self.open.start(tag, style) } else { self.open.end(name) };

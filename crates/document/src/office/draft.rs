@@ -9,6 +9,7 @@ use crate::{
     colours::Colours,
     flow::{Flow, Gap, Step},
     level::Level,
+    links,
 };
 
 /// A note with its author's own mark, such as a star. It takes no number from the others.
@@ -75,6 +76,9 @@ enum Piece {
     Mark(String),
     /// Stands for something that text cannot show. It is not searched either.
     Omitted(String, Look),
+    /// Only a preview heeds these two.
+    Link(String),
+    LinkEnd,
     Gap(Gap),
     Step(Step),
 }
@@ -183,10 +187,30 @@ impl Draft {
 
     /// Marks a drawn shape, unless it has shown something since `place`.
     pub fn mark_shape(&mut self, place: usize, look: Look) {
-        let is_label = |it: &Piece| matches!(it, Piece::Mark(_));
-        if !self.shows_since(place) && !self.body[place..].iter().any(is_label) {
+        if self.is_blank_since(place) {
             self.mark("shape", look);
         }
+    }
+
+    /// The same for an element that no reader knows.
+    pub fn mark_unknown(&mut self, place: usize, look: Look) {
+        if self.is_blank_since(place) {
+            self.mark("unknown element", look);
+        }
+    }
+
+    fn is_blank_since(&self, place: usize) -> bool {
+        let is_label = |it: &Piece| matches!(it, Piece::Mark(_));
+        !self.shows_since(place) && !self.body[place..].iter().any(is_label)
+    }
+
+    /// What is written from here to [`Self::end_link`] leads to `address`.
+    pub fn begin_link(&mut self, address: &str, look: Look) {
+        self.body.extend((!look.is_spare).then(|| Piece::Link(links::shortened(address))));
+    }
+
+    pub fn end_link(&mut self, look: Look) {
+        self.body.extend((!look.is_spare).then_some(Piece::LinkEnd));
     }
 
     fn stand_in(&mut self, mark: String, look: Look) {
@@ -355,6 +379,8 @@ impl Draft {
                         flow.gap(Gap::Apart);
                     }
                 }
+                Piece::Link(address) => flow.begin_link(address),
+                Piece::LinkEnd => flow.end_link(),
                 Piece::Gap(gap) => {
                     if *gap == Gap::Line {
                         set_remark(&mut flow, "");

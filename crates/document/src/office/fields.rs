@@ -1,6 +1,16 @@
 //! The fields of Word that show words straight from their instructions.
 
-use super::draft::Draft;
+use super::draft::{Draft, Look};
+use crate::links;
+
+/// A link's words are what its field stores, from the end of its `instruction` to its own.
+pub fn note_link(instruction: &str, ends_field: bool, draft: &mut Draft, look: Look) {
+    if ends_field {
+        draft.end_link(look);
+    } else if let Some(address) = links::in_field(instruction) {
+        draft.begin_link(address, look);
+    }
+}
 
 /// What the field shows in its sentence. A reading aid that stands above that is only searched.
 pub fn shown(instruction: &str, draft: &mut Draft) -> String {

@@ -18,6 +18,7 @@ mod shapes97;
 mod slide_templates;
 mod slides97;
 pub mod symbols;
+mod unknown;
 mod word97;
 mod word_styles;
 pub mod xml;

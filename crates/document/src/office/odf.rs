@@ -9,6 +9,7 @@ use super::{
     odf_styles::{OUTLINE, Styles},
     package::{Package, ending, holds_no_text},
     symbols::SymbolFonts,
+    unknown::may_draw_in_odf,
     xml::{Element, Node},
 };
 use crate::{
@@ -113,6 +114,8 @@ pub struct Walk<'a, 'p> {
     counters: HashMap<&'a str, Counter>,
     /// What goes before the next paragraph.
     label: String,
+    /// How many of this row's next cells the last one covers.
+    covered: usize,
 }
 
 impl<'a, 'p> Walk<'a, 'p> {
@@ -121,6 +124,7 @@ impl<'a, 'p> Walk<'a, 'p> {
         let (is_in_paragraph, area, list) = (false, None, None);
         Self {
             footnotes: 0,
+            covered: 0,
             package,
             draft,
             styles,
@@ -136,6 +140,15 @@ impl<'a, 'p> Walk<'a, 'p> {
         }
     }
 
+    /// An element, with a mark if nothing is known of it.
+    fn child(&mut self, parent: &str, element: &'a Element, look: Look) {
+        let place = self.draft.place();
+        self.element(element, look);
+        if may_draw_in_odf(parent, &element.name) {
+            self.draft.mark_unknown(place, look);
+        }
+    }
+
     pub fn element(&mut self, element: &'a Element, look: Look) {
         let (name, look, outer_area) =
             (&*element.name, self.styles.look_of(element, look), self.area);
@@ -145,6 +158,8 @@ impl<'a, 'p> Walk<'a, 'p> {
             self.draft.spare(words);
         }
         let id = element.get("change-id").or(element.get("id")).unwrap_or_default();
+        let address = element.get("href").filter(|_| name == "a");
+        address.inspect(|it| self.draft.begin_link(it, look));
         match name {
             _ if CODES.contains(&name) && !self.is_in_paragraph => {}
             "fieldmark" if element.get("type").is_some_and(|it| it.ends_with("DROPDOWN")) => {
@@ -246,6 +261,7 @@ impl<'a, 'p> Walk<'a, 'p> {
                 self.draft.gap(gap);
             }
         }
+        address.inspect(|_| self.draft.end_link(look));
         self.area = outer_area;
     }
 
@@ -258,7 +274,7 @@ impl<'a, 'p> Walk<'a, 'p> {
         }
         for node in &element.nodes {
             match node {
-                Node::Element(child) => self.element(child, look),
+                Node::Element(child) => self.child(&element.name, child, look),
                 Node::Text(text) if self.is_in_paragraph || !text.trim().is_empty() => {
                     let is_in = |kind| self.changes.values().take(LEVELS).any(|it| *it == kind);
                     let look = Look {
@@ -391,17 +407,23 @@ impl<'a, 'p> Walk<'a, 'p> {
     }
 
     fn table_part(&mut self, part: &'a Element, look: Look) {
-        let step = match &*part.name {
-            "table" => Step::Table,
-            "table-row" => Step::Row,
-            // The cells that a wide or tall one covers are in the file.
-            _ => {
-                Step::Cell { columns: part.number("number-columns-repeated").unwrap_or(1), rows: 1 }
-            }
+        let count = |name| part.number(name).unwrap_or(1_usize).max(1);
+        let (repeats, width) = (count("number-columns-repeated"), count("number-columns-spanned"));
+        let cell = |columns| Step::Cell { columns, rows: 1 };
+        // The cells that a wide or tall one covers are in the file.
+        let is_covered = part.name == "covered-table-cell";
+        let (steps, covered) = match &*part.name {
+            "table" => (vec![Step::Table], 0),
+            "table-row" => (vec![Step::Row], 0),
+            _ if !is_covered => (vec![cell(repeats.max(width))], width - 1),
+            _ if repeats <= self.covered => (Vec::new(), self.covered - repeats),
+            _ => (vec![cell(repeats - self.covered), Step::Merged], 0),
         };
         let around = std::mem::take(&mut self.is_in_paragraph);
-        self.draft.step(step, look);
-        self.content(part, look);
+        steps.into_iter().for_each(|step| self.draft.step(step, look));
+        self.covered = 0;
+        self.content(part, Look { is_hidden: look.is_hidden || is_covered, ..look });
+        self.covered = covered;
         self.is_in_paragraph = around;
         if part.name == "table" {
             self.draft.step(Step::End, look);

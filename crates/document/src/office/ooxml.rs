@@ -10,13 +10,15 @@ use super::{
     package::Package,
     slide_templates::{Bullets, Template},
     symbols::{Font, SymbolFonts},
+    unknown::may_draw_in_ooxml,
     word_styles::{Styles, paint_in},
-    xml::{Element, Node},
+    xml::{ADDRESS, Element, Node},
 };
 use crate::{
     colours::{Colours, Paint},
     flow::{Gap, Step},
     level::Level,
+    links,
 };
 
 /// Their text is a measure, a formula, an id or a date of saving.
@@ -102,6 +104,8 @@ pub struct Walk<'a, 'p> {
     instruction: String,
     /// Word keeps a large initial in a paragraph of its own.
     follows_initial: bool,
+    /// How many of this row's next cells the last one covers.
+    covered: usize,
 }
 
 impl<'a, 'p> Walk<'a, 'p> {
@@ -118,7 +122,19 @@ impl<'a, 'p> Walk<'a, 'p> {
             area: None,
             instruction,
             follows_initial: false,
+            covered: 0,
         }
+    }
+
+    /// An element, with the marks for where it leads and for what is not known of it.
+    pub fn child(&mut self, parent: &str, element: &Element, look: Look) {
+        let (place, address) = (self.draft.place(), address_of(element));
+        address.inspect(|it| self.draft.begin_link(it, look));
+        self.element(element, look);
+        if may_draw_in_ooxml(parent, &element.name) {
+            self.draft.mark_unknown(place, look);
+        }
+        address.inspect(|_| self.draft.end_link(look));
     }
 
     pub fn element(&mut self, element: &Element, mut look: Look) {
@@ -243,7 +259,7 @@ impl<'a, 'p> Walk<'a, 'p> {
         let keeps_spaces = matches!(&*element.name, "t" | "delText");
         for node in &element.nodes {
             match node {
-                Node::Element(child) => self.element(child, look),
+                Node::Element(child) => self.child(&element.name, child, look),
                 Node::Text(text) if keeps_spaces || !text.trim().is_empty() => {
                     self.draft.letters(text, look)
                 }
@@ -293,7 +309,9 @@ impl<'a, 'p> Walk<'a, 'p> {
 
     /// Most fields store what they show. These keep it in their instruction, or in a list.
     fn field(&mut self, mark: &Element, look: Look) {
-        let shown = fields::shown(&std::mem::take(&mut self.instruction), self.draft);
+        let instruction = std::mem::take(&mut self.instruction);
+        fields::note_link(&instruction, mark.get("fldCharType") == Some("end"), self.draft, look);
+        let shown = fields::shown(&instruction, self.draft);
         self.draft.text(&shown, look);
         if let Some(list) = mark.at("ffData/ddList") {
             let chosen = list.at("result").or(list.at("default")).and_then(|it| it.number("val"));
@@ -312,13 +330,24 @@ impl<'a, 'p> Walk<'a, 'p> {
         // Below a tall cell, and on a slide also beside a wide one, the file has empty cells.
         let cell = |columns| Step::Cell { columns, rows: 1 };
         let count = |path| part.at(path).and_then(|it| it.number("val")).filter(|it| *it > 0);
-        let steps = match &*part.name {
+        let mut steps = match &*part.name {
             "tbl" => [Some(Step::Table), None],
             "tr" => [Some(Step::Row), count("trPr/gridBefore").map(cell)],
-            _ => [Some(cell(count("tcPr/gridSpan").unwrap_or(1))), None],
+            _ if self.covered > 0 && is_merged(part, "hMerge") => [None, None],
+            _ => {
+                let columns = count("tcPr/gridSpan").or(part.number("gridSpan")).unwrap_or(1);
+                [Some(cell(columns)), is_merged(part, "vMerge").then_some(Step::Merged)]
+            }
         };
+        let is_covered = steps[0].is_none();
+        let covered = if is_covered { self.covered } else { part.number("gridSpan").unwrap_or(1) };
+        if !is_covered && is_merged(part, "hMerge") && !is_merged(part, "vMerge") {
+            steps[1] = Some(Step::Joined);
+        }
         steps.into_iter().flatten().for_each(|step| self.draft.step(step, look));
-        self.content(part, look);
+        self.covered = 0;
+        self.content(part, Look { is_hidden: look.is_hidden || is_covered, ..look });
+        self.covered = covered.saturating_sub(1);
         if part.name == "tbl" {
             self.draft.step(Step::End, look);
         }
@@ -338,6 +367,27 @@ impl<'a, 'p> Walk<'a, 'p> {
         let kind = if is_marked { MARKED_NOTE } else { kind };
         self.draft.make_numbered_note(place, kind, self.numbers.next(kind));
     }
+}
+
+/// Whether a cell goes on from the one above (`vMerge`) or before it (`hMerge`).
+fn is_merged(cell: &Element, way: &str) -> bool {
+    let in_word = cell.at("tcPr").and_then(|it| it.at(way));
+    in_word.is_some_and(|it| it.get("val") != Some("restart"))
+        || matches!(cell.get(way), Some("1" | "true"))
+}
+
+/// Where a click on `element` leads, if that is outside the file.
+fn address_of(element: &Element) -> Option<&str> {
+    let settings = match &*element.name {
+        "hyperlink" => return element.get(ADDRESS),
+        "fldSimple" => return links::in_field(element.get("instr")?),
+        "shape" => return element.get("href"),
+        "r" | "fld" => element.at("rPr"),
+        "inline" | "anchor" => element.at("docPr"),
+        "sp" | "pic" | "cxnSp" => element.children().find_map(|it| it.at("cNvPr")),
+        _ => None,
+    };
+    settings?.at("hlinkClick")?.get(ADDRESS)
 }
 
 /// With the ground that a table, a cell or a shape gives its text.

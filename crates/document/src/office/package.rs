@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shelf_zip::{Directory, Member};
 
-use super::xml::{Element, Xml};
-use crate::{Coverage, Error, Result, decode, read_whole};
+use super::xml::{Addresses, Element, Xml};
+use crate::{Coverage, Error, Result, decode, links, read_whole};
 
 /// In cm², a tenth of the square of a page's width. A larger picture may be a scan.
 const ORNAMENT_AREA_MAX: f64 = 44.0;
@@ -80,9 +80,11 @@ impl<'a> Package<'a> {
 
     /// The same for XML. `read` gets its root, just entered.
     pub fn stream(&mut self, path: &str, read: impl FnOnce(&mut Self, &mut Xml, Element)) {
+        let addresses =
+            if ending(path) == "rels" { Addresses::new() } else { self.addresses(path) };
         self.read(path, |package, bytes| {
             let (text, is_garbled) = decode(bytes);
-            let mut xml = Xml::new(&text);
+            let mut xml = Xml::new(&text).with_addresses(&addresses);
             // It is noise if the document has a password.
             let root = xml.enter().filter(|_| text.trim_start().starts_with('<'));
             let Some(root) = root else { return Coverage::whole_if(bytes.is_empty()) };
@@ -115,16 +117,33 @@ impl<'a> Package<'a> {
     }
 
     pub fn relations(&mut self, from: &str) -> Vec<Relation> {
-        let (folder, name) = from.rsplit_once('/').unwrap_or(("", from));
-        let list = resolved(folder, &format!("_rels/{name}.rels"));
-        let list = if self.has(&list) { self.tree(&list) } else { Element::default() };
-        let inner = list.children().filter(|it| it.get("TargetMode") != Some("External"));
+        let (folder, list) = self.list_of_relations(from);
+        let inner = list.children().filter(|it| !leads_out(it));
         let relation = |it: &Element| {
             let (id, kind) = (it.get("Id")?.into(), it.get("Type")?.rsplit('/').next()?.into());
             Some(Relation { id, kind, path: resolved(folder, it.get("Target")?) })
         };
         inner.filter_map(relation).collect()
     }
+
+    /// Those outside the file that the part `from` links to.
+    pub fn addresses(&mut self, from: &str) -> Addresses {
+        let (_, list) = self.list_of_relations(from);
+        let address =
+            |it: &Element| Some((it.get("Id")?.into(), links::shortened(it.get("Target")?)));
+        list.children().filter(|it| leads_out(it)).filter_map(address).collect()
+    }
+
+    /// With the folder that its paths start from.
+    fn list_of_relations<'p>(&mut self, from: &'p str) -> (&'p str, Element) {
+        let (folder, name) = from.rsplit_once('/').unwrap_or(("", from));
+        let list = resolved(folder, &format!("_rels/{name}.rels"));
+        (folder, if self.has(&list) { self.tree(&list) } else { Element::default() })
+    }
+}
+
+fn leads_out(relation: &Element) -> bool {
+    relation.get("TargetMode") == Some("External")
 }
 
 impl Relation {

@@ -61,7 +61,7 @@ pub fn read(package: &mut Package, draft: &mut Draft) -> Result {
                 continue;
             }
             while let Some(block) = xml.enter() {
-                walk.element(&xml.fill(block), Look::default());
+                walk.child("body", &xml.fill(block), Look::default());
             }
         }
         for note in std::mem::take(&mut walk.notes).into_values() {

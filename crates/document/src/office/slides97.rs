@@ -73,7 +73,7 @@ fn write_runs(runs: &[TextRun], grids: &Grids, lists: &Lists, draft: &mut Draft)
 
 fn write_run(run: &TextRun, lists: &Lists, draft: &mut Draft) {
     let place = draft.place();
-    let mut letters = Vec::from_iter(run.text.chars().map(|it| (it, Look::default())));
+    let mut letters = Vec::from_iter(run.text.chars().map(|it| (it, Look::default(), None)));
     for span in &run.char_formats {
         let level = match span.format.position {
             Some(1..) => Level::Raised,
@@ -84,6 +84,12 @@ fn write_run(run: &TextRun, lists: &Lists, draft: &mut Draft) {
         let look = Look { level, fonts, ..Look::default() };
         letters.iter_mut().take(span.end).skip(span.start).for_each(|it| it.1 = look);
     }
+    let whole = run.hyperlink.iter().map(|address| (0, usize::MAX, address));
+    for (start, end, address) in
+        whole.chain(run.link_ranges.iter().map(|it| (it.start, it.end, &it.url)))
+    {
+        letters.iter_mut().take(end).skip(start).for_each(|it| it.2 = Some(address));
+    }
     let labels = lists.of_text(&run.text);
     draft.gap(Gap::Line);
     for (at, paragraph) in letters.split_inclusive(|it| it.0 == '\r').enumerate() {
@@ -91,9 +97,13 @@ fn write_run(run: &TextRun, lists: &Lists, draft: &mut Draft) {
             draft.text(label, Look::default());
             draft.gap(Gap::Space);
         }
-        for part in paragraph.chunk_by(|a, b| a.1 == b.1) {
-            let text = String::from_iter(part.iter().map(|it| it.0));
-            draft.letters(&text.replace(['\r', '\u{b}'], "\n"), part[0].1);
+        for linked in paragraph.chunk_by(|a, b| a.2 == b.2) {
+            linked[0].2.inspect(|address| draft.begin_link(address, Look::default()));
+            for part in linked.chunk_by(|a, b| a.1 == b.1) {
+                let text = String::from_iter(part.iter().map(|it| it.0));
+                draft.letters(&text.replace(['\r', '\u{b}'], "\n"), part[0].1);
+            }
+            draft.end_link(Look::default());
         }
     }
     if run.text_type == TextType::Notes {

@@ -1,5 +1,7 @@
 //! XML as small trees. Names have no prefixes, since each program chooses its own.
 
+use std::collections::HashMap;
+
 use quick_xml::{
     Reader, XmlVersion,
     escape::resolve_xml_entity,
@@ -10,6 +12,12 @@ use crate::Coverage;
 
 /// Readers recurse this deep.
 const DEPTH_MAX: usize = 200;
+
+/// The attribute that a link gets for its address, which the file keeps in another part.
+pub const ADDRESS: &str = "link address";
+
+/// By their ids, the addresses outside the file that one part links to.
+pub type Addresses = HashMap<String, String>;
 
 #[derive(Default)]
 pub struct Element {
@@ -64,6 +72,7 @@ impl Element {
 #[derive(Clone)]
 pub struct Xml<'a> {
     reader: Reader<&'a [u8]>,
+    addresses: Option<&'a Addresses>,
     depth: usize,
     is_damaged: bool,
     is_over: bool,
@@ -73,7 +82,11 @@ impl<'a> Xml<'a> {
     pub fn new(text: &'a str) -> Self {
         let mut reader = Reader::from_str(text);
         reader.config_mut().expand_empty_elements = true;
-        Self { reader, depth: 0, is_damaged: false, is_over: false }
+        Self { reader, addresses: None, depth: 0, is_damaged: false, is_over: false }
+    }
+
+    pub fn with_addresses(self, addresses: &'a Addresses) -> Self {
+        Self { addresses: Some(addresses), ..self }
     }
 
     /// It is whole once it was read to its end.
@@ -119,12 +132,20 @@ impl<'a> Xml<'a> {
         }
     }
 
+    fn with_address(&self, mut element: Element) -> Element {
+        if matches!(&*element.name, "hyperlink" | "hlinkClick") {
+            let address = element.get("id").and_then(|id| self.addresses?.get(id));
+            element.attributes.extend(address.map(|it| (ADDRESS.into(), it.clone())));
+        }
+        element
+    }
+
     fn next(&mut self) -> Option<Node> {
         while !self.is_over {
             let node = match self.reader.read_event() {
                 Ok(Event::Start(tag)) if self.depth < DEPTH_MAX => {
                     self.depth += 1;
-                    element(&tag).map(Node::Element)
+                    element(&tag).map(|it| Node::Element(self.with_address(it)))
                 }
                 Ok(Event::End(_)) => {
                     self.depth -= 1;

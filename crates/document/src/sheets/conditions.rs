@@ -10,11 +10,18 @@ const AREAS_MAX: usize = 256;
 /// Its first and last row, and its first and last column.
 pub type Area = [usize; 4];
 
+const WHOLE_SHEET: Area = [0, usize::MAX, 0, usize::MAX];
+
+/// Those of `names` that are in a form that [`area`] knows.
+pub fn areas<'a>(names: impl IntoIterator<Item = &'a str>) -> Vec<Area> {
+    names.into_iter().map(area).filter(|it| *it != WHOLE_SHEET).collect()
+}
+
 /// From `A1` or `A1:B9`, which may name their sheet. Any other form stands for the whole sheet.
 pub fn area(name: &str) -> Area {
     let corner = |it: &str| CellRef::parse(&it.rsplit('.').next()?.replace('$', ""));
     let (first, last) = name.split_once(':').unwrap_or((name, name));
-    corner(first).zip(corner(last)).map_or([0, usize::MAX, 0, usize::MAX], |(first, last)| {
+    corner(first).zip(corner(last)).map_or(WHOLE_SHEET, |(first, last)| {
         [first.row, last.row, first.col, last.col].map(|it| it as usize)
     })
 }

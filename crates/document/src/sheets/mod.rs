@@ -15,7 +15,10 @@ use std::ops::Range;
 
 use shelf_format::passages::BREAK_LINE;
 
-pub use self::hidden::{Hidden, HiddenCells};
+pub use self::{
+    conditions::Area,
+    hidden::{Hidden, HiddenCells},
+};
 use crate::{
     Coverage, Result,
     office::{draft::Draft, odf, package::Package, parts},
@@ -86,6 +89,12 @@ pub trait Sink {
 
     /// Our mark for a picture or the like, whose corner lies on this cell. It comes after the cell.
     fn mark(&mut self, _row: usize, _column: usize, _mark: &str) {}
+
+    /// Where a click on a cell leads. It comes after the cell.
+    fn link(&mut self, _row: usize, _column: usize, _address: &str) {}
+
+    /// Each area is drawn as one cell, with its first one's value. They come after the sheet's cells.
+    fn merge(&mut self, _: &[Area]) {}
 
     /// A drawing with words is a note. Any other leaves its mark in its place, if that is known.
     fn drawing(&mut self, place: Option<(usize, usize)>, draft: Draft) {

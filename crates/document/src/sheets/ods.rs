@@ -4,11 +4,11 @@ use std::{collections::HashMap, ops::Range};
 
 use super::{
     Cell, Hidden, MARGIN, Sink,
-    conditions::{Conditions, area},
+    conditions::{Area, Conditions, area},
     numbers::{apart, looks_positive, plain_date, stored},
 };
 use crate::{
-    Coverage, Error, Result,
+    Coverage, Error, Result, links,
     office::{
         OdfStyles,
         draft::{Draft, Look},
@@ -31,6 +31,7 @@ pub fn read(package: &mut Package, sink: &mut dyn Sink) -> Result {
         pages,
         columns: Vec::new(),
         row: None,
+        merged: Vec::new(),
         conditions: None,
         sink,
     };
@@ -52,6 +53,8 @@ struct Book<'a> {
     columns: Vec<(usize, Option<String>)>,
     /// The next, once a sheet has begun.
     row: Option<usize>,
+    /// This sheet's areas that are drawn as one cell.
+    merged: Vec<Area>,
     /// This sheet's, by their formats' names, if the file has any.
     conditions: Option<Conditions<String>>,
     sink: &'a mut dyn Sink,
@@ -69,6 +72,7 @@ impl Book<'_> {
                     self.row = Some(0);
                     self.columns.clear();
                     self.content(package, xml);
+                    self.sink.merge(&std::mem::take(&mut self.merged));
                 }
                 "body"
                 | "spreadsheet"
@@ -164,6 +168,14 @@ impl Book<'_> {
             let text = if is_blanked { text.blanked() } else { text };
             if !text.preview().is_empty() {
                 self.sink.cells(rows.clone(), columns.clone(), &text);
+            }
+            if let Some(address) = cell.get("formula").and_then(links::in_formula) {
+                self.sink.link(rows.start, columns.start, address);
+            }
+            let tall = span(rows.start, cell.number("number-rows-spanned"));
+            let wide = span(columns.start, cell.number("number-columns-spanned"));
+            if tall.len() > 1 || wide.len() > 1 {
+                self.merged.push([tall.start, tall.end - 1, wide.start, wide.end - 1]);
             }
             others.extend(cell.children().filter(|it| !is_text(it)).map(|it| (columns.start, it)));
         }

@@ -70,6 +70,11 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
                 sink.cell(row, column, &cell);
             }
         }
+        let area = |it: &(u16, u16, u16, u16)| <[u16; 4]>::from(*it).map(usize::from);
+        sink.merge(&Vec::from_iter(sheet.merged_cells.iter().map(area)));
+        for link in &sheet.hyperlinks {
+            sink.link(link.row_first.into(), link.col_first.into(), &link.target);
+        }
         while let Some((_, (row, column), mark)) = marks.next_if(|it| it.0 <= at + 1) {
             sink.mark(*row, *column, mark);
         }

@@ -6,7 +6,7 @@ use office_oxide::xlsx::{CellValue, SheetState, XlsxDocument};
 
 use super::{
     Cell, Hidden, Sink,
-    conditions::Area,
+    conditions::{Area, areas},
     fonts::Fonts,
     margin,
     numbers::{Formats, plain_date},
@@ -84,6 +84,11 @@ pub fn read(bytes: &[u8], package: &mut Package, main: &str, sink: &mut dyn Sink
             cells += 1;
             sink.cell(place.0, place.1, &cell);
         }
+        sink.merge(&areas(sheet.merged_cells.iter().map(String::as_str)));
+        let addresses = path.map(|it| package.addresses(it)).unwrap_or_default();
+        for (row, column, id) in layout.linked_cells {
+            sink.link(row, column, addresses.get(&id).map_or("", String::as_str));
+        }
         for relation in path.map(|it| package.relations(it)).unwrap_or_default() {
             if relation.kind == "drawing" {
                 drawings(package, &relation.path, sink);
@@ -100,6 +105,8 @@ struct Layout {
     /// By a sheet's name, the id of the workbook's link to its part.
     links: HashMap<String, String>,
     hidden: Vec<Hidden>,
+    /// The row and column of each, and the id of its address.
+    linked_cells: Vec<(usize, usize, String)>,
 }
 
 /// Conditional formats.
@@ -161,6 +168,10 @@ fn records(
                 let mut settings = std::iter::successors(Some(6), next);
                 let is_format = |at| matches!(number(body, at, 2), Some(0x26 | 0x29));
                 rules.sets_format.push(settings.any(is_format));
+            }
+            494 => {
+                let id = strings(body.get(16..)?).next()?;
+                layout.linked_cells.push((number(body, 0, 4)?, number(body, 8, 4)?, id));
             }
             479 => strings(body.get(2..)?).for_each(|it| sink.spare(&margin(&it).shown)),
             632 => sink.spare(&strings(body).next()?),

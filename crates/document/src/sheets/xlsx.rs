@@ -11,7 +11,7 @@ use regex::{Captures, Regex};
 use super::{
     Cell, Hidden, MARGIN, Sink,
     codes::built_in,
-    conditions::{Area, Conditions, area},
+    conditions::{Area, Conditions, area, areas},
     fonts::Run,
     margin,
     numbers::{Formats, plain_date},
@@ -20,12 +20,13 @@ use crate::{
     Coverage, Error, Result,
     colours::{Colours, Paint},
     level::Level,
+    links,
     office::{
         draft::{Draft, Look},
         ooxml::Walk,
         package::Package,
         symbols::SymbolFonts,
-        xml::{Element, Xml},
+        xml::{ADDRESS, Element, Xml},
     },
 };
 
@@ -155,6 +156,21 @@ impl Book<'_> {
                         }
                         self.spare(package, &columns);
                     }
+                    "mergeCells" => {
+                        let merged = xml.fill(child);
+                        self.sink.merge(&areas(merged.children().filter_map(|it| it.get("ref"))));
+                    }
+                    "hyperlinks" => {
+                        let list = xml.fill(child);
+                        for link in list.children() {
+                            if let Some(address) = link.get(ADDRESS)
+                                && let [[row, _, column, _]] = areas(link.get("ref"))[..]
+                            {
+                                self.sink.link(row, column, address);
+                            }
+                        }
+                        self.spare(package, &list);
+                    }
                     "headerFooter" => {
                         for it in xml.fill(child).children() {
                             self.sink.note(MARGIN, &margin(&unescaped(&it.text())));
@@ -200,6 +216,11 @@ impl Book<'_> {
             match self.cell(child, (row, column)) {
                 Some(cell) => self.sink.cell(row, column, &cell),
                 None => package.note(Coverage::Partial),
+            }
+            if let Some(address) =
+                child.at("f").map(Element::text).as_deref().and_then(links::in_formula)
+            {
+                self.sink.link(row, column, address);
             }
             let is_known = |it: &Element| matches!(&*it.name, "v" | "f" | "is");
             child.children().filter(|it| !is_known(it)).for_each(|it| self.spare(package, it));

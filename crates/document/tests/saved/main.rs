@@ -2,6 +2,7 @@
 
 mod coverage;
 mod delimited;
+mod leading;
 mod markup;
 mod numbers;
 mod office;
@@ -110,5 +111,6 @@ const BODY: &str = "word/document.xml";
 const SHEET: &str = "xl/worksheets/sheet1.xml";
 
 fn has_the_table(text: &str) -> bool {
-    text.replace('\x1f', "").contains("\x1cName\tPaid\tOwed\nBob\t\t200\n\t50\t\nTotal\t\t150\x1d")
+    let rows = "Name\tPaid\tOwed\nBob\t\t200\n⟦merged with the cell above⟧\t50\t\nTotal\t\t150";
+    text.replace('\x1f', "").contains(&format!("\x1c{rows}\x1d"))
 }

@@ -68,7 +68,7 @@ fn html_in_the_colour_of_its_ground_is_marked() {
         ("<style>p{color:navy}</style><body bgcolor=navy><p>b", "[hidden by its colour: b]"),
         ("<div style='background-color:#003366'><p style='color:#fff'>b", "b"),
         ("<div style='background:linear-gradient(red,blue);color:#fff'>b", "b"),
-        ("<p style='color:#fff'><a href=x>b</a>", "b"),
+        ("<p style='color:#fff'><a href=x>b</a>", "b ⟦link: x⟧"),
     ] {
         assert_eq!(File("a.html", html.into()).text().trim(), expected, "{html}");
     }

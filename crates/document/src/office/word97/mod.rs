@@ -48,6 +48,8 @@ const PARAGRAPH_END: u16 = 13;
 const PICTURE: u16 = 1;
 /// The place to which a floating picture, shape or text box is tied.
 const ANCHOR: u16 = 8;
+/// Of one cell's settings, in those of its row.
+const CELL_BYTES: usize = 20;
 const TABLES_MAX: usize = 16;
 /// In twentieths of a point. Edges of cells that lie closer are one.
 const EDGE_GAP_MIN: i32 = 60;
@@ -144,6 +146,8 @@ struct Paragraph {
     ends_cell: bool,
     /// If it ends a row, the edges of that row's cells.
     edges: Option<Vec<i32>>,
+    /// For each of those cells, whether it goes on from the one above.
+    merges: Vec<bool>,
 }
 
 impl File<'_> {
@@ -200,6 +204,15 @@ impl File<'_> {
                 (0xd608, [_, _, count, rest @ ..]) => {
                     let pairs = rest.as_chunks().0.iter().take(usize::from(*count) + 1);
                     edges = pairs.map(|it| i16::from_le_bytes(*it).into()).collect();
+                    let cells = rest.get(2 * edges.len()..).unwrap_or_default();
+                    paragraph.merges =
+                        cells.chunks(CELL_BYTES).map(|it| it[0] >> 5 & 3 == 1).collect();
+                }
+                // A later word on whether one cell goes on from the one above.
+                (0xd62b, [.., cell, way]) => {
+                    let merges = &mut paragraph.merges;
+                    merges.resize(merges.len().max(usize::from(*cell) + 1), false);
+                    merges[usize::from(*cell)] = *way == 1;
                 }
                 _ => {}
             }
@@ -248,6 +261,8 @@ impl File<'_> {
             }
             if matches!(letter, 0x13..=0x15) {
                 let code = String::from_utf16_lossy(&std::mem::take(&mut instruction));
+                draft.letters(&String::from_utf16_lossy(&std::mem::take(&mut run)), run_look);
+                fields::note_link(&code, letter == 0x15, draft, look);
                 run.extend(fields::shown(&code, draft).encode_utf16());
             }
             match letter {
@@ -311,6 +326,7 @@ fn cells(paragraphs: &[Paragraph], depth: usize) -> Vec<Vec<Step>> {
             steps.push(cell(
                 edges.get(at + 1).map_or(1, |end| column(end).saturating_sub(column(&edges[at]))),
             ));
+            steps.extend((paragraph.merges.get(at) == Some(&true)).then_some(Step::Merged));
             all.push(std::mem::take(&mut steps));
         }
     }
