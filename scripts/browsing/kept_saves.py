@@ -119,6 +119,7 @@ def deleting_what_is_kept_ends_its_saves_and_tells_every_tab(desk: Visitor) -> N
         with second_tab(desk) as deleting:
             unlock(deleting)
             deleting.shows(NEWEST)
+            desk.await_all_parts()
             deleting.click("#vault-title")
             deleting.click("#vault-forget")
             deleting.shows("#question", "Kept saves end")
