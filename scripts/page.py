@@ -22,6 +22,7 @@ from pathlib import Path
 from browsing import (
     articles,
     correcting,
+    costs,
     documents,
     films,
     folders,
@@ -80,6 +81,7 @@ SUITES = [
     *trimming.SUITES,
     *articles.SUITES,
     *saving.SUITES,
+    *costs.SUITES,
     *reading.SUITES,
     *folders.SUITES,
     *leaks.SUITES,

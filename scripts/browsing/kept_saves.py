@@ -5,10 +5,12 @@ from __future__ import annotations
 import os
 import time
 import zipfile
+from pathlib import Path
 
 from . import folders
 from .browser import query, wait_for
 from .desk import BROWSERS, MEGABYTE, NEWEST, Suite
+from .films import SAMPLES, key_of
 from .keeping import (
     MEBIBYTE,
     SEALED,
@@ -27,6 +29,17 @@ from .visits import SPOOL_EARLY
 from .ways import second_tab
 
 
+TAPE = os.urandom(9 * MEGABYTE)
+
+
+def write_tape(path: Path) -> Path:
+    path.write_bytes(TAPE)
+    return path
+
+
+SAMPLES["tape.bin"] = write_tape
+
+
 def begin(desk: Visitor, until: float, button: str = "#save") -> int:
     """Saves what is open, pauses, and gives how far it has come."""
     pause_at(desk, until)
@@ -35,9 +48,9 @@ def begin(desk: Visitor, until: float, button: str = "#save") -> int:
 
 
 def look_up_tape(desk: Visitor) -> tuple[str, bytes]:
-    content = os.urandom(9 * MEGABYTE)
-    desk.look_up(key := desk.publish(desk.write("tape.bin", content)))
-    return key, content
+    """All cases save the same publication."""
+    desk.look_up(key := key_of(desk, "tape.bin"))
+    return key, TAPE
 
 
 def fetched_to_the_end(desk: Visitor) -> int:

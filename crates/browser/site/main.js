@@ -3,6 +3,7 @@
 import "./parts.js";
 import { Locked, useTransport } from "../../web/assets/api.js";
 import { Failure } from "../../web/assets/failure.js";
+import { holdWarning } from "../../web/assets/field.js";
 import { showInOwnLanguage } from "../../web/assets/language-choice.js";
 import { explain, t } from "../../web/assets/language.js";
 import { lookUpText } from "../../web/assets/lookup.js";
@@ -72,7 +73,7 @@ async function main() {
 }
 
 byId("stop").onclick = async () => {
-  const losses = [hasUnfinishedSaves() && t("unfinished-saves-are-lost"), !["yes", "locked"].includes(state?.feeds.kept) && t("the-feeds-that-you-follow")];
+  const losses = [holdWarning(), hasUnfinishedSaves() && t("unfinished-saves-are-lost"), !["yes", "locked"].includes(state?.feeds.kept) && t("the-feeds-that-you-follow")];
   if (await ask(t("ask-stop-the-client"), { yes: t("stop-the-client"), no: t("keep-it-running") }, ...losses)) stop(() => new Failure("tab-stopped-by-you"));
 };
 byId("erase").onclick = async () => {

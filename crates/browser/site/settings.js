@@ -3,14 +3,15 @@
 import { ensureUnlocked, lock } from "../../web/assets/api.js";
 import { usePastedBridges } from "../../web/assets/bridges.js";
 import { Failure } from "../../web/assets/failure.js";
+import { holdWarning } from "../../web/assets/field.js";
 import { bytes, duration } from "../../web/assets/format.js";
 import { takeItem } from "../../web/assets/item.js";
 import { joined, t } from "../../web/assets/language.js";
 import { lookUpText } from "../../web/assets/lookup.js";
 import { ask } from "../../web/assets/question.js";
-import { hourlyBytes } from "../../web/assets/reader.js";
 import { refresh, state } from "../../web/assets/state.js";
 import { attempt, byId, make, setText } from "../../web/assets/view.js";
+import { hourlyBytes } from "../../web/assets/waits.js";
 import { SETTINGS, moveIntoBucket, remove, update } from "../js/storage.js";
 import { hold, takeHeld } from "./holding.js";
 import { isFromDisk } from "./parts.js";
@@ -120,7 +121,8 @@ const change = (changes) => inTurn(() => apply(changes));
 /** If the client fails to start, nothing new is remembered and nothing is connected. */
 async function apply(changes) {
   const differs = ["lane", "steady", "bridges"].some((name) => name in changes && changes[name] !== settings[name]);
-  if (isRunning && differs && hasUnfinishedSaves() && !(await ask(t("ask-connect-anew"), { yes: t("connect-anew"), no: t("not-now") }, t("unfinished-saves-are-lost")))) {
+  const losses = [holdWarning(), hasUnfinishedSaves() && t("unfinished-saves-are-lost")].filter(Boolean);
+  if (isRunning && differs && losses.length > 0 && !(await ask(t("ask-connect-anew"), { yes: t("connect-anew"), no: t("not-now") }, ...losses))) {
     show();
     throw new DOMException("", "AbortError");
   }

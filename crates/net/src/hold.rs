@@ -41,13 +41,23 @@ impl Span {
 
     /// What it adds to the count of a metered line, both ways, whatever is fetched.
     pub fn cost_bytes(self) -> u64 {
-        visit::steady_bytes(LANE, Mode::Active, self.length())
+        cost_bytes(self.length())
     }
 
     /// The most file bytes that can come down in it.
     pub const fn file_bytes(self) -> u64 {
-        LANE.down_rate() * self.length().as_secs()
+        file_bytes(self.length())
     }
+}
+
+/// What holding the lane for `time` adds to the count of a metered line.
+pub fn cost_bytes(time: Duration) -> u64 {
+    visit::steady_bytes(LANE, Mode::Active, time)
+}
+
+/// The most file bytes that can come down in `time`.
+pub const fn file_bytes(time: Duration) -> u64 {
+    LANE.down_rate() * time.as_secs()
 }
 
 /// Whether a hold makes a client on `lane` faster.

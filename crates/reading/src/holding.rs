@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_net::hold::{LANE, Span};
+use shelf_net::hold::{LANE, Span, cost_bytes};
 
 use crate::{Answer, Room};
 
@@ -35,10 +35,14 @@ pub(crate) fn view(room: &Room) -> Value {
         }))
     };
     json!({
+        "name": LANE,
         "rate": LANE.down_rate(),
         "offers": Vec::from_iter(Span::ALL.into_iter().filter_map(offer)),
         "held": carrier.hold().map(|hold| {
-            json!({ "beginsIn": hold.begins_in.as_secs(), "endsIn": hold.ends_in.as_secs() })
+            json!({
+                "costBytes": cost_bytes(hold.ends_in - hold.begins_in),
+                "beginsIn": hold.begins_in.as_secs(), "endsIn": hold.ends_in.as_secs(),
+            })
         }),
     })
 }

@@ -14,7 +14,7 @@ pub fn lane(lane: Lane) -> Value {
     let visit_rate = visit::steps(lane).next().map(|step| step.lane.down_rate());
     json!({
         "name": lane, "rate": lane.down_rate(), "monthlyBytes": lane.monthly_bytes(),
-        "visitRate": visit_rate, "visitBytes": visit::bytes_max(lane),
+        "upRate": lane.up_rate(), "visitRate": visit_rate, "visitBytes": visit::bytes_max(lane),
     })
 }
 

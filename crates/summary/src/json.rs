@@ -8,10 +8,9 @@ use std::{
 use serde::{Serialize, Serializer, ser::SerializeMap};
 use serde_json::json;
 use shelf_format::printable::{printable, printable_path};
-use shelf_net::lane::Lane;
 use shelf_sdk::{Cost, source::Source};
 
-use super::{Tally, names_with_keys, publish_time, tally::next_step, videos, with_reports};
+use super::{Pace, Tally, names_with_keys, tally::next_step, videos, with_reports};
 use shelf_inspect::{Coverage, Detail, Report, Unread};
 
 const VERSION: u32 = 1;
@@ -22,7 +21,7 @@ const VERSION: u32 = 1;
 /// of them that were not checked.
 pub fn write_json(
     source: &Source,
-    lane: Lane,
+    pace: Pace,
     cost: Option<&Cost>,
     plain_max: usize,
     out: &mut impl Write,
@@ -32,10 +31,7 @@ pub fn write_json(
     object.serialize_entry("version", &VERSION)?;
     object.serialize_entry("name", &printable(&source.name))?;
     object.serialize_entry("bytes", &source.size())?;
-    object.serialize_entry(
-        "seconds",
-        &source.size().map(|size| publish_time(size, lane).as_secs()),
-    )?;
+    object.serialize_entry("seconds", &source.size().map(|size| pace.publish(size).0.as_secs()))?;
     let cost = cost.map(|cost| {
         json!({
             "bytes": cost.due_bytes(), "leaves_bytes": cost.leaves_bytes(), "fits": cost.fits(),

@@ -8,6 +8,7 @@
 
 mod json;
 mod list;
+mod pace;
 mod secrets;
 mod tally;
 #[cfg(test)]
@@ -18,18 +19,14 @@ use std::{
     fs::File,
     io::{self, Write},
     path::Path,
-    time::Duration,
 };
 
 use bytesize::ByteSize;
 pub use json::write_json;
 use list::{Level, List};
+pub use pace::Pace;
 pub use secrets::{read_refusing_packed_secrets, refuse_packed_secrets};
-use shelf_format::{
-    STRIPE_DATA_BYTES,
-    printable::{printable, printable_path},
-};
-use shelf_net::lane::{Direction, Lane};
+use shelf_format::printable::{printable, printable_path};
 use shelf_sdk::source::{Source, open_surveyed};
 use tally::Tally;
 
@@ -63,7 +60,7 @@ pub enum Length {
 /// What will go, for how long, and what it may reveal. The worst comes first.
 pub fn summarise(
     source: &Source,
-    lane: Lane,
+    pace: Pace,
     length: Length,
     out: &mut impl Write,
 ) -> io::Result<()> {
@@ -71,7 +68,7 @@ pub fn summarise(
     let tally = tally(source, lines_max);
     let at = |level| {
         let mut text = Vec::new();
-        write_summary(source, lane, &tally, lines_max, level, &mut text).map(|()| text)
+        write_summary(source, pace, &tally, lines_max, level, &mut text).map(|()| text)
     };
     let full = at(Level::Full)?;
     if rows(&full) <= SCREEN_ROWS {
@@ -93,7 +90,7 @@ fn rows(text: &[u8]) -> usize {
 
 fn write_summary(
     source: &Source,
-    lane: Lane,
+    pace: Pace,
     tally: &Tally,
     lines_max: usize,
     level: Level,
@@ -125,16 +122,17 @@ fn write_summary(
     describe_index(source, out)?;
     match source.size() {
         Some(size) => {
-            let time = humantime::format_duration(publish_time(size, lane));
-            writeln!(out, "Time: about {time} on the {lane} lane")?;
+            let (time, lane) = pace.publish(size);
+            writeln!(out, "Time: about {} on the {lane} lane", humantime::format_duration(time))?;
             tally.write(level, out)?;
             tally.write_fast_videos(level, out)?;
         }
         None => {
+            let lane = pace.lane_now();
             writeln!(
                 out,
                 "Speed: about {}/s on the {lane} lane",
-                ByteSize(publish_rate(lane)).display().si()
+                ByteSize(pace::publish_rate(lane)).display().si()
             )?;
             writeln!(out, "Not checked for location, author or device details: a pipe")?;
         }
@@ -201,24 +199,4 @@ pub fn with_reports<T>(
 /// A test's program cannot be the worker.
 fn check(checker: &mut Checker, file: File) -> io::Result<Report> {
     if cfg!(test) { shelf_inspect::inspect(file) } else { checker.check(file) }
-}
-
-/// A publish downloads two randomizer bytes for each byte that it uploads.
-fn publish_rate(lane: Lane) -> u64 {
-    let percent =
-        match STRIPE_DATA_BYTES / lane.circuit_bytes_in(Direction::Up, Duration::from_secs(1)) {
-            // A short-lived circuit ends before a stripe has gone up, which leaves one of two.
-            30.. => 50,
-            // Its last seconds are too few for another (journal/uploads-on-field.md).
-            4.. => 80,
-            _ => 100,
-        };
-    (lane.up_rate() * percent / 100).min(lane.down_rate() / 2)
-}
-
-/// The first stack's randomizers must arrive whole before anything can go up.
-pub fn publish_time(size: u64, lane: Lane) -> Duration {
-    let first_randomizers = 2 * STRIPE_DATA_BYTES as u64 / lane.down_rate();
-    let seconds = size / publish_rate(lane) + first_randomizers + 2;
-    Duration::from_secs(if seconds > 600 { seconds.next_multiple_of(60) } else { seconds })
 }

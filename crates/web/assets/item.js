@@ -29,7 +29,7 @@ let item = null;
 /** The one that Back has left, which the client keeps open for Forward. */
 let left = null;
 
-const offerField = fieldOffer(byId("item-field"), "item-error");
+const offerField = fieldOffer(byId("item-field"), "item-error", () => sequelOfHold(item));
 const nextOpening = latest();
 const inItem = (work) => attempt("item-error", work);
 
@@ -59,7 +59,7 @@ function showItem(opened) {
   setText(byId("item-size"), item.folder ? t("at-most", { amount: bytes(item.size) }) : bytes(item.size));
   setText(byId("save"), item.folder ? t("save-the-whole-folder") : t("save"));
   // A film begins long before all of it has come.
-  const isPlayed = viewer === "video" || viewer === "audio";
+  const isPlayed = canPlay(item);
   setText(byId("item-wait-title"), isPlayed ? t("time-to-save-it") : t("expected-wait"));
   byId("save").classList.toggle("primary", !isPlayed);
   byId("view").classList.toggle("primary", isPlayed);
@@ -135,12 +135,18 @@ const showPosts = onChange(([stories, isLocked]) => {
   byId("item-posts").replaceChildren(...[...stories.flatMap(post), note].filter(Boolean));
 });
 
+const canPlay = ({ viewer }) => viewer === "video" || viewer === "audio";
+
+/** A hold costs the same if nothing is fetched. Whoever would only play a film must not get a file unasked. */
+const sequelOfHold = (asked) => (canPlay(asked) ? { says: t("then-play-or-save-it") } : { says: t("the-save-begins-at-once"), begin: () => item === asked && save(item) });
+
 function showWait() {
   const { isReady, size, storedBytes, savedShare, storyShare } = item;
   const lacking = (storedBytes ?? size) * (1 - Math.max(savedShare, storyShare));
   const seconds = fetchSeconds(lacking) + ADDED_SECONDS;
   // A folder is mostly opened for a few of its files. Once it is being saved, the transfers have the offer.
-  offerField(isReady || item.folder ? 0 : lacking);
+  const isSaved = state.transfers.some((it) => it.kind === "save" && it.phase === "done" && it.size === size);
+  offerField(isReady || isSaved || item.folder ? 0 : lacking);
   setText(byId("item-wait"), isReady ? t("none-it-has-arrived") : storedBytes === null ? t("at-most", { amount: duration(seconds) }) : t("about-time", { time: duration(seconds) }));
 }
 

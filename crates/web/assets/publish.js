@@ -8,7 +8,7 @@ import { explain, t } from "./language.js";
 import { pick } from "./picker.js";
 import { chosenOptions, showOptions } from "./publish-options.js";
 import { STEPS } from "./review-words.js";
-import { onState, refresh, state } from "./state.js";
+import { onState, refresh } from "./state.js";
 import { canClean, describe, describeCleaning } from "./summary.js";
 import { showPanel } from "./tabs.js";
 import { announce, attempt, byId, latest, make, setText } from "./view.js";
@@ -58,7 +58,7 @@ async function review(wanted, notice = "") {
     if (!signal.aborted) showWork("");
   }
   setText(byId("review-notice"), notice);
-  byId("summary").append(...describe(reviewed, state));
+  byId("summary").append(...describe(reviewed));
   byId("preview-choice").hidden = !reviewed.front;
   byId("clean-choice").hidden = !canClean(reviewed.summary);
   byId("review").hidden = false;

@@ -12,13 +12,11 @@ import "./stories.js";
 import { showPanel } from "./tabs.js";
 import "./transfers.js";
 import { byId, make, onChange, setText } from "./view.js";
+import { hourlyBytes, isHeld, laneInUse } from "./waits.js";
 
 const STATES = { connecting: t("connecting"), online: t("connected"), offline: t("offline"), busy: t("network-busy") };
-const HOURS_PER_MONTH = 30 * 24;
 
 let hasBegun = false;
-
-export const hourlyBytes = (lane) => lane.monthlyBytes / HOURS_PER_MONTH;
 
 function showConnection(state) {
   byId("connection").dataset.state = state.state;
@@ -29,8 +27,9 @@ function showConnection(state) {
   }
 }
 
-const showLane = onChange(([lane, lanes, proxied]) => {
+const showLane = onChange(([lane, isForHours, lanes, proxied]) => {
   setText(byId("lane"), lane.name);
+  byId("monthly-cost").hidden = isForHours;
   setText(byId("monthly"), bytes(lane.monthlyBytes));
   setText(byId("hourly"), bytes(hourlyBytes(lane)));
   byId("proxied").hidden = !proxied;
@@ -56,7 +55,7 @@ function showFastStart({ fastStart }) {
 onState((state) => {
   showConnection(state);
   showFastStart(state);
-  showLane([state.lane, state.lanes, state.proxied]);
+  showLane([laneInUse(), isHeld(), state.lanes, state.proxied]);
   if (hasBegun) return;
   hasBegun = true;
   byId("page").hidden = false;

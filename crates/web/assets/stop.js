@@ -2,6 +2,7 @@
 
 import { Locked, call, lock } from "./api.js";
 import { Failure } from "./failure.js";
+import { holdWarning } from "./field.js";
 import { explain, t } from "./language.js";
 import { ask } from "./question.js";
 import { refresh, state } from "./state.js";
@@ -15,6 +16,7 @@ async function stop() {
   const agreed = await ask(
     t("ask-stop-the-client"),
     { yes: t("stop-the-client"), no: t("keep-it-running") },
+    holdWarning(),
     saves + publishes > 0 && t("this-ends-unfinished-transfers-none", { count: saves + publishes }),
     saves > 0 && t("to-finish-a-save-later"),
     publishes > 0 && t("to-finish-a-publish-later"),

@@ -35,7 +35,7 @@ export function longList(title, values, describe, className = "") {
 export const costLine = ({ fits, notice }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, phraseOf(notice));
 
 /** The summary's paragraphs and lists. */
-export function describe({ id, counts, idleExcludes, base, cost: notice, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted, fast_videos } }, { lane }) {
+export function describe({ id, lane, counts, idleExcludes, base, cost: notice, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted, fast_videos } }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(t("title-and-count", { title, count: values.length }), values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
@@ -51,7 +51,7 @@ export function describe({ id, counts, idleExcludes, base, cost: notice, summary
     ...idleExcludes.map((pattern) => make("p", { className: "caution" }, t("nothing-in-the-folder-fits", { pattern: foreign(pattern) }))),
     base !== null && make("p", {}, t("this-is-a-new-edition", { base: foreign(base) })),
     paths && make("p", {}, index ? t("its-search-index-adds", { size: bytes(index.bytes), count: index.not_indexed }) : t("readers-will-not-be-able")),
-    make("p", {}, t("time-about-on-the-lane", { time: duration(seconds), lane: lane.name })),
+    make("p", {}, t("time-about-on-the-lane", { time: duration(seconds), lane })),
     cost && make("p", {}, costLine({ fits: cost.fits, notice })),
     others.length > 0 && make("p", {}, t("these-details-could-identify")),
     ...detailLists(others, files),

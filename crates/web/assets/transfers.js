@@ -11,11 +11,7 @@ import { isMoving, onState, refresh } from "./state.js";
 import { longList } from "./summary.js";
 import { showCard } from "./tabs.js";
 import { announce, attempt, button, byId, foreign, keyedRows, make, relabel, setText } from "./view.js";
-import { fetchSeconds, lineRate } from "./waits.js";
-
-/** The time left follows the speed over this long. */
-const SPEED_WINDOW_MS = 30_000;
-const SPEED_SETTLE_MS = 2000;
+import { secondsLeft, speedOf } from "./waits.js";
 
 const KEY_ADVICE = t("keep-this-key-somewhere-safe");
 const KEY_IS_GONE = t("it-is-not-stored");
@@ -40,8 +36,6 @@ export const publishing = {};
 const act = (work) => () => attempt("transfers-error", work);
 
 class Row {
-  samples = [];
-
   constructor(transfer) {
     this.main = make("button", { onclick: act(() => this.proceed()) });
     this.elsewhere = make("button", { className: "local", onclick: act(async () => (await pickSaveFolder()) && this.steer("resume")) });
@@ -143,7 +137,6 @@ class Row {
   describePhase() {
     const { kind, phase, done, size, error, posted, isHandedOver } = this.transfer;
     const amount = t("done-of-size", { done: bytes(done), size: bytes(size) });
-    if (phase !== "running") this.samples = [];
     switch (phase) {
       case "running":
         if (kind === "post") return t("posting-on-a-slow-lane");
@@ -169,17 +162,9 @@ class Row {
 
   /** The speed counts only what crosses the network, and not what an earlier try had kept. */
   timeLeft() {
-    const { kind, size, storedBytes, done, moved } = this.transfer;
-    const now = { at: performance.now(), moved };
-    // Until the first bytes arrive, the wait says nothing about the speed.
-    this.samples = moved === 0 ? [] : [...this.samples.filter(({ at }) => now.at - at < SPEED_WINDOW_MS), now];
-    const [first = now] = this.samples;
-    if (now.at - first.at < SPEED_SETTLE_MS) return "";
-    if (moved === first.moved) return t("save-has-stalled");
-    const rate = (1000 * (moved - first.moved)) / (now.at - first.at);
-    // Content that comes faster than the line carries it is compressed.
-    const packing = Math.min((storedBytes ?? size) / size, lineRate() / rate);
-    return t("time-left", { time: duration(kind === "save" ? fetchSeconds((size - done) * packing, rate * packing) : (size - done) / rate) });
+    const speed = speedOf(this.transfer);
+    if (!speed) return "";
+    return speed.rate > 0 ? t("time-left", { time: duration(secondsLeft(this.transfer, speed.rate)) }) : t("save-has-stalled");
   }
 }
 

@@ -61,6 +61,8 @@ pub struct Selection {
 pub struct Review {
     id: String,
     /// For a folder, the number of its files, and that with its subfolders too.
+    /// The fastest that the summary's time counts on.
+    lane: String,
     counts: Option<(usize, usize)>,
     /// The patterns that leave nothing out, and may be mistyped.
     idle_excludes: Vec<String>,
@@ -94,15 +96,10 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     let (source, base) = surveyed.map_err(|error| site.refusal(error))?;
     let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
     let (surveyed, due) = (source.clone(), cost.as_ref().map(|cost| cost.due));
+    let pace = shelf_summary::Pace { lane: status.lane, hold: site.service.status().hold };
     let summarise = move || -> Result<_> {
         let mut summary = Vec::new();
-        shelf_summary::write_json(
-            &surveyed,
-            status.lane,
-            cost.as_ref(),
-            PLAIN_FILES_MAX,
-            &mut summary,
-        )?;
+        shelf_summary::write_json(&surveyed, pace, cost.as_ref(), PLAIN_FILES_MAX, &mut summary)?;
         let summary = RawValue::from_string(String::from_utf8(summary)?)?;
         let entries = surveyed.folder().map(|survey| survey.manifest.entries());
         let counts = entries.map(|all| (all.iter().filter_map(Entry::size).count(), all.len()));
@@ -110,7 +107,8 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
         let idle_excludes = idle.map(printable).collect();
         let caution = cost.as_ref().and_then(Cost::caution_notice);
         let cost = cost.as_ref().map(Cost::notice);
-        Ok(Review { id: random_id(), counts, idle_excludes, base, summary, caution, cost })
+        let lane = pace.publish(surveyed.size().unwrap_or(0)).1.to_string();
+        Ok(Review { id: random_id(), lane, counts, idle_excludes, base, summary, caution, cost })
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;

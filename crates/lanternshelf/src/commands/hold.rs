@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
+use shelf_net::hold::{cost_bytes, file_bytes};
 use shelf_sdk::{Hold, HoldSpan};
 
 use crate::{
@@ -26,11 +27,14 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let connection = Connection::open(&args.home.locate()?, &Request::Hold(args.hours))?;
     let Reply::Status(status) = connection.finish(drop)? else { bail!(UNEXPECTED) };
-    let Some((hold, span)) = status.hold.zip(args.hours) else {
+    let Some(hold) = args.hours.and(status.hold) else {
         eprintln!("No hold is waiting.");
         return Ok(());
     };
-    let [cost, most] = [span.cost_bytes(), span.file_bytes()].map(|it| ByteSize(it).display().si());
+    // A hold that was on already may last longer than the one that was asked for.
+    let length = hold.ends_in - hold.begins_in;
+    let [cost, most] =
+        [cost_bytes(length), file_bytes(length)].map(|it| ByteSize(it).display().si());
     eprintln!(
         "The client holds the field lane {}. That uses {cost}, whether or not you fetch anything, \
          and can bring {most}.\nSomeone who watches your line sees that you hold it, but not what \

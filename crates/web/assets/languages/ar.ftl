@@ -447,6 +447,10 @@ not-now = ليس الآن
 at-your-speed-this-takes = المدة بسرعتك: نحو { $time }.
 the-faster-lane-begins = المتبقي على بدء المسار الأسرع: نحو { $time }.
 the-faster-lane-lasts = المتبقي من المسار الأسرع: نحو { $time }.
+then-play-or-save-it = لا يُجلب شيء حتى تشغّله أو تحفظه.
+the-save-begins-at-once = يبدأ الحفظ فورًا.
+this-ends-the-faster-lane = هذا ينهي المسار الأسرع. إن كان قد بدأ فسيرى من يراقب اتصالك أنه انتهى مبكرًا، ويمكنه تخمين حجم ملفك.
+the-faster-lane-uses = من الآن حتى نهايته يستهلك المسار الأسرع { $size }.
 
 ## following.js
 

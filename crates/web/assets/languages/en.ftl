@@ -502,6 +502,10 @@ not-now = Not now
 at-your-speed-this-takes = At your speed this takes about { $time }.
 the-faster-lane-begins = The faster lane begins in about { $time }.
 the-faster-lane-lasts = The faster lane lasts for about { $time } more.
+then-play-or-save-it = Nothing is fetched until you play or save it.
+the-save-begins-at-once = The save begins at once.
+this-ends-the-faster-lane = This ends the faster lane. If that has begun, whoever watches your connection sees it end early, and can guess your file's size.
+the-faster-lane-uses = From now to its end, the faster lane uses { $size }.
 
 ## following.js
 

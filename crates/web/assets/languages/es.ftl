@@ -499,6 +499,10 @@ not-now = Ahora no
 at-your-speed-this-takes = A tu velocidad tarda aproximadamente { $time }.
 the-faster-lane-begins = El carril más rápido empieza en aproximadamente { $time }.
 the-faster-lane-lasts = El carril más rápido dura aproximadamente { $time } más.
+then-play-or-save-it = No se descarga nada hasta que lo reproduzcas o lo guardes.
+the-save-begins-at-once = La descarga empieza de inmediato.
+this-ends-the-faster-lane = Esto pone fin al carril más rápido. Si ya ha empezado, quien vigile tu conexión lo verá terminar antes de tiempo y podrá deducir el tamaño de tu archivo.
+the-faster-lane-uses = Desde ahora hasta su final, el carril más rápido usa { $size }.
 
 ## following.js
 

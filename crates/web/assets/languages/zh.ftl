@@ -447,6 +447,10 @@ not-now = 暂不
 at-your-speed-this-takes = 按你的速度大约需要 { $time }。
 the-faster-lane-begins = 更快的通道约 { $time }后开始。
 the-faster-lane-lasts = 更快的通道还会持续约 { $time }。
+then-play-or-save-it = 在你播放或保存之前，不会获取任何内容。
+the-save-begins-at-once = 保存会立即开始。
+this-ends-the-faster-lane = 这会结束更快的通道。如果它已经开始，监视你连接的人会看到它提前结束，并能推测出文件的大小。
+the-faster-lane-uses = 从现在到结束，更快的通道将使用 { $size }。
 
 ## following.js
 

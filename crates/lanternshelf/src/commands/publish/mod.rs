@@ -118,12 +118,16 @@ pub fn run(args: Args) -> Result<()> {
             survey(&args, base.as_ref(), None, &steps)?,
             io::BufWriter::new(bar.ended_by(io::stdout())),
         );
-        let (lane, cost) = (home.settings()?.lane, cost_if_running(&home, &source)?);
+        let (status, cost) = (control::status(&home).ok(), cost_if_running(&home, &source)?);
+        let pace = match &status {
+            Some(status) => summary::Pace { lane: status.lane, hold: status.hold },
+            None => home.settings()?.lane.into(),
+        };
         if args.json {
-            summary::write_json(&source, lane, cost.as_ref(), usize::MAX, &mut out)?;
+            summary::write_json(&source, pace, cost.as_ref(), usize::MAX, &mut out)?;
         } else {
-            summary::summarise(&source, lane, Length::Whole, &mut out)?;
-            write_cost(cost.as_ref(), control::status(&home).ok().as_ref(), &mut out)?;
+            summary::summarise(&source, pace, Length::Whole, &mut out)?;
+            write_cost(cost.as_ref(), status.as_ref(), &mut out)?;
         }
         return Ok(out.flush()?);
     }
@@ -146,7 +150,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(terminal) = terminal {
         stand_out |= caution(cost.as_ref(), &status).is_some();
         let mut text = Vec::new();
-        summary::summarise(&source, status.lane, Length::Screen, &mut text)?;
+        // A hold may have begun while the files were read.
+        let pace = summary::Pace { lane: status.lane, hold: control::status(&home)?.hold };
+        summary::summarise(&source, pace, Length::Screen, &mut text)?;
         if source.folder().is_some_and(|survey| !survey.skipped.is_empty()) {
             writeln!(text, "--hidden takes in hidden files.")?;
         }
