@@ -13,11 +13,12 @@ from .desk import MEGABYTE, NEWEST, Desk, Suite
 WITH_HOLD = """((held) => {
   const ask = (window.realFetch ??= fetch);
   window.fetch = async (address, options) => {
-    if (String(address).endsWith("/api/hold")) return Response.json(null);
+    // This gives up a hold, where the page would choose one.
+    if (address === "/api/hold") return ask(address, {...options, body: '{"span": null}'});
     const answer = await ask(address, options);
-    if (!String(address).endsWith("/api/state")) return answer;
+    if (address !== "/api/state") return answer;
     const state = await answer.json();
-    return Response.json({...state, field: {...state.field, held}});
+    return Response.json({...state, field: {...state.field, held}}, {headers: answer.headers});
   };
 })"""
 
