@@ -40,7 +40,7 @@ pub(crate) fn view(room: &Room) -> Value {
         "offers": Vec::from_iter(Span::ALL.into_iter().filter_map(offer)),
         "held": carrier.hold().map(|hold| {
             json!({
-                "costBytes": cost_bytes(hold.ends_in - hold.begins_in),
+                "costBytes": cost_bytes(hold.ends_in.saturating_sub(hold.begins_in)),
                 "beginsIn": hold.begins_in.as_secs(), "endsIn": hold.ends_in.as_secs(),
             })
         }),
