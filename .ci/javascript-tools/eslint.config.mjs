@@ -28,7 +28,7 @@ export default [
   {
     files: ["crates/**/*.js"],
     // No reader sees these files' errors: whoever catches them says something else.
-    ignores: ["**/film/{container,demuxer,feeder,mp3,mp4*,webm,worker}.js", "**/site/{helper,kept-parts,parser,saver}.js"],
+    ignores: ["**/film/{container,demuxer,ebml,feeder,mp3*,mp4*,webm*,worker}.js", "**/site/{helper,kept-parts,parser,saver}.js"],
     plugins: { shelf: { rules: { texts } } },
     rules: { "shelf/texts": "error" },
   },

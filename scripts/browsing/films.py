@@ -159,6 +159,18 @@ def a_film_plays_in_the_single_file(desk: Visitor) -> None:
     seek(desk.tab, 400)
 
 
+def an_outage_is_not_blamed_on_the_film(desk: Desk) -> None:
+    """B5045. A fetch fails only after a minute, and until then the lane's rate was given as the reason."""
+    tab = desk.tab
+    play(desk, "dense.mp4")
+    tab.shows("#viewer", "Pause it for about")
+    with desk.cut_off():
+        tab.shows("#connection", "Offline")
+        wait_for(lambda: "Pause it" not in tab.text("#viewer"))
+        # A fetch that has failed adds its reason.
+        assert tab.text("#viewer .notice").endswith("as soon as the network answers.")
+
+
 def a_film_goes_on_after_an_outage(desk: Desk) -> None:
     tab = desk.tab
     play(desk, "edited.mov")
@@ -172,7 +184,11 @@ def a_film_goes_on_after_an_outage(desk: Desk) -> None:
 
 
 SUITES = [
-    Suite("reader", [a_film_goes_on_after_an_outage], can_be_cut=True),
+    Suite(
+        "reader",
+        [a_film_goes_on_after_an_outage, an_outage_is_not_blamed_on_the_film],
+        can_be_cut=True,
+    ),
     Suite(
         "reader",
         [

@@ -28,7 +28,6 @@ from .visitor import Visitor, at_site
 from .visits import SPOOL_EARLY
 from .ways import second_tab
 
-
 TAPE = os.urandom(9 * MEGABYTE)
 
 

@@ -128,6 +128,12 @@ def a_track_that_is_switched_off_is_not_played(desk: Desk) -> None:
     shows_footage_from(desk.tab, 0)
 
 
+def known_bug_b5280_firefox_lacks_the_start_of_a_trimmed_film(desk: Desk) -> None:
+    play(desk, "late.mp4")
+    shows_footage_from(desk.tab, CUT_SECONDS)
+    assert "cannot be played here" in desk.tab.text("#viewer"), "B5280 may be fixed"
+
+
 CASES = [
     a_trimmed_film_begins_at_its_cut,
     a_trimmed_film_ends_at_its_cut,
@@ -136,6 +142,11 @@ CASES = [
 ]
 SUITES = [
     Suite("desk", CASES, browsers=BROWSERS),
+    Suite(
+        "desk",
+        [known_bug_b5280_firefox_lacks_the_start_of_a_trimmed_film],
+        browsers=["firefox"],
+    ),
     Suite(
         "desk",
         [

@@ -9,6 +9,7 @@ import { AHEAD_BYTES, ReadAhead } from "./film/read-ahead.js";
 import { Failure } from "./failure.js";
 import { duration } from "./format.js";
 import { explain, joined, t } from "./language.js";
+import { state } from "./state.js";
 import { make, setText } from "./view.js";
 import { fetchSeconds, lineRate, lineSteps } from "./waits.js";
 
@@ -16,12 +17,14 @@ import { fetchSeconds, lineRate, lineSteps } from "./waits.js";
 /** @import {Film} from "./film/feeder.js" */
 /** @import {Phrase} from "./language.js" */
 /** @typedef {{item: string, entry?: number, size: number, viewer: "video" | "audio"}} File */
-/** @typedef {{isCut: boolean}} Found What is learnt of a file, even if it then cannot be played as it arrives. */
+/** @typedef {{currentTime: number, autoplay: boolean, muted: boolean, volume: number, playbackRate: number}} Playing Where and how a player was. */
+/** @typedef {{hidesSome: boolean}} Found What is learnt of a file, even if it then cannot be played as it arrives. */
 
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
 const NO_PICTURE = t("only-sound-is-played");
 const NO_SOUND = t("no-sound-is-played");
+const NO_SOUND_HERE = t("its-sound-is-not-played-here");
 const BROKEN = t("this-cannot-be-played-any");
 const NOT_SHOWN = t("this-cannot-be-shown-here");
 const WAITING = t("nothing-is-arriving-this-goes");
@@ -36,17 +39,29 @@ const KEEPS_TO_EDITS = /^Google/.test(navigator.vendor) || (/^Apple/.test(naviga
 export async function play(file, note, closed) {
   const ending = new AbortController();
   const streaming = AbortSignal.any([closed, ending.signal]);
-  const found = { isCut: false };
+  const found = { hidesSome: false };
+  /** The browser's own player takes much that MediaSource refuses. @param {HTMLMediaElement} element */
+  const onBreak = (element) => {
+    const { currentTime, paused, muted, volume, playbackRate } = element;
+    ending.abort();
+    if (!canHandOver(file, found)) return say(note, canOpenFile(file) ? BROKEN : t("too-large-to-play"), "error");
+    element.remove();
+    say(note, "");
+    playNatively(file, note, closed, { currentTime, autoplay: !paused, muted, volume, playbackRate }).catch((error) => closed.aborted || say(note, explain(error), "error"));
+  };
   try {
-    await playAsItArrives(file, found, note, streaming, () => ending.abort());
+    await playAsItArrives(file, found, note, streaming, onBreak);
   } catch (error) {
     ending.abort();
     closed.throwIfAborted();
     if (!(error instanceof Unstreamable)) throw error;
-    if (found.isCut && !KEEPS_TO_EDITS) throw new Failure("this-browser-would-show-cuts");
+    if (found.hidesSome && !KEEPS_TO_EDITS) throw new Failure("this-browser-would-show-cuts");
     await playNatively(file, note, closed);
   }
 }
+
+/** Whether the browser's own player can have the file, and would play only what is meant. @type {(file: File, found: Found) => boolean} */
+const canHandOver = (file, found) => canOpenFile(file) && (KEEPS_TO_EDITS || !found.hidesSome);
 
 /** @type {(note: HTMLElement, text: Phrase | string, className?: string) => void} */
 function say(note, text, className = "notice") {
@@ -55,10 +70,10 @@ function say(note, text, className = "notice") {
 }
 
 /**
- * Ends with the first frame.
- * @type {(file: File, found: Found, note: HTMLElement, closed: AbortSignal, end: () => void) => Promise<void>}
+ * Ends with the first frame. `onBreak` runs if it fails after that.
+ * @type {(file: File, found: Found, note: HTMLElement, closed: AbortSignal, onBreak: (element: HTMLMediaElement) => void) => Promise<void>}
  */
-async function playAsItArrives(file, found, note, closed, end) {
+async function playAsItArrives(file, found, note, closed, onBreak) {
   const bytes = new ReadAhead({ size: file.size, stream: (from, signal) => streamFile(file, from, signal), rate: lineRate, closed });
   /** @type {{warning: Phrase | string, advice: () => Phrase | string}} */
   const status = { warning: "", advice: () => "" };
@@ -80,8 +95,7 @@ async function playAsItArrives(file, found, note, closed, end) {
   /** @param {unknown} error */
   const onFailure = (error) => {
     if (!isShown) return element.remove(), reject(new Unstreamable(String(error)));
-    end();
-    say(note, BROKEN, "error");
+    if (!closed.aborted) onBreak(element);
   };
   element.onerror = () => onFailure(element.error?.message);
   element.onloadeddata = () => {
@@ -106,23 +120,30 @@ async function openFilm(file, found, bytes, closed) {
   const demuxer = new Demuxer(await startFilmWorker(closed), bytes, closed);
   /** @type {Track[]} */
   const all = await demuxer.ask("open", file.size);
-  found.isCut = all.some((track) => track.isCut);
+  found.hidesSome = all.some((track) => track.hidesSome);
   // A further track never stands in for the first of its kind: it may be the voice that the first one replaces.
   const firsts = (file.viewer === "video" ? ["video", "audio"] : ["audio"]).flatMap((kind) => all.find((track) => track.kind === kind) ?? []);
   const tracks = firsts.filter((track) => Source?.isTypeSupported(track.type));
   if (tracks.length === 0) throw new Unstreamable("MediaSource takes none of its tracks");
+  const isMoreAlone = firsts.some((track) => !tracks.includes(track) && browserAlonePlays(track));
+  if (isMoreAlone && canHandOver(file, found)) throw new Unstreamable("MediaSource takes less than the browser does");
   const seconds = await demuxer.ask("choose", tracks.map(({ id }) => id));
   const secondsLost = await demuxer.ask("secondsLost");
   if (secondsLost > 0 && KEEPS_TO_EDITS && canOpenFile(file)) throw new Unstreamable("it is cut between two key frames");
   const lacksSound = firsts.some((track) => track.kind === "audio" && !tracks.includes(track));
-  const warning = joined([lacksSound && NO_SOUND, secondsLost > 0 && t("the-start-is-not-played", { time: duration(Math.ceil(secondsLost)) })].filter(Boolean), "\n");
+  const warning = joined([lacksSound && (isMoreAlone ? NO_SOUND_HERE : NO_SOUND), tracks[0].isLengthGuessed && t("its-length-is-a-guess"), secondsLost > 0 && t("the-start-is-not-played", { time: duration(Math.ceil(secondsLost)) })].filter(Boolean), "\n");
   return { film: { demuxer, bytes, tracks, start: secondsLost, seconds, byteRate: seconds ? file.size / seconds : 0 }, warning };
 }
+
+/** No browser admits to uncompressed sound in a film, and only Firefox lacks it. @param {Track} track */
+const browserAlonePlays = ({ type, isUncompressed }) => (isUncompressed ? navigator.vendor !== "" : make("video").canPlayType(type) === "probably");
 
 /** @type {(film: Film, element: HTMLMediaElement, size: number) => Phrase | string} */
 function adviceFor({ bytes, byteRate }, { buffered, currentTime, duration: seconds }, size) {
   const bufferedSeconds = buffered.length > 0 ? Math.max(0, buffered.end(buffered.length - 1) - currentTime) : 0;
   if (bytes.hasReachedEnd) return "";
+  // The lane's rates say nothing of an outage.
+  if (state.state !== "online") return WAITING;
   const heldBytes = bufferedSeconds * byteRate + bytes.heldAhead;
   return advice(outlook({ secondsLeft: seconds - currentTime, byteRate, heldBytes, heldBytesMax: AHEAD_BYTES }, lineSteps()), fetchSeconds(size));
 }
@@ -140,8 +161,8 @@ function newElement(file, closed) {
   return element;
 }
 
-/** The local page serves it by ranges. The site must fetch it whole. @type {typeof play} */
-async function playNatively(file, note, closed) {
+/** The local page serves it by ranges. The site must fetch it whole. @type {(file: File, note: HTMLElement, closed: AbortSignal, playing?: Playing) => Promise<void>} */
+async function playNatively(file, note, closed, playing) {
   const { address, read } = await openFile(file, note, closed);
   const element = newElement(file, closed);
   element.onloadedmetadata = () => say(note, file.viewer === "video" && element.videoWidth === 0 ? NO_PICTURE : "");
@@ -156,6 +177,7 @@ async function playNatively(file, note, closed) {
     explainFailure(note, read);
   };
   element.src = address;
+  Object.assign(element, playing);
   note.after(element);
 }
 

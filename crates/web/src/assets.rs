@@ -20,7 +20,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "question.js" "state.js" "stop.js" "stories.js" "story.js" "summary.js" "tabs.js"
         "transfers.js" "unfinished.js" "view.js" "viewer.js" "player.js" "links.js" "field.js"
         "film/container.js" "film/demuxer.js" "film/feeder.js" "film/mp3.js" "film/mp4.js" "film/mp4-boxes.js"
-        "film/mp4-samples.js" "film/outlook.js" "film/read-ahead.js" "film/webm.js" "film/worker.js"
+        "film/mp3-frames.js" "film/mp4-samples.js" "film/outlook.js" "film/read-ahead.js" "film/ebml.js" "film/webm.js" "film/webm-clusters.js" "film/worker.js"
         "detail-kinds.js" "failure.js" "language.js" "language-choice.js" "phrases.js" "marks.js" "review-words.js"
         "languages/ar.ftl" "languages/en.ftl" "languages/es.ftl"
         "languages/fa.ftl" "languages/ru.ftl" "languages/zh.ftl"

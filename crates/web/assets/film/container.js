@@ -12,7 +12,9 @@
  * @property {number} id
  * @property {"video" | "audio"} kind
  * @property {string} type Its media type, with its codecs.
- * @property {boolean} [isCut] Whether an edit list leaves out its start or a part in the middle.
+ * @property {boolean} [hidesSome] Whether the file has picture or sound that is not to be played: cut out, or switched off.
+ * @property {boolean} [isUncompressed] Whether it is plain sound, which no MediaSource takes.
+ * @property {boolean} [isLengthGuessed]
  */
 
 /**

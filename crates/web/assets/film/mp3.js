@@ -1,72 +1,126 @@
 // @ts-check
 // MP3, which MediaSource takes as it is, except in Firefox. This only finds its length and the places to seek to.
+//
+// Its frames have no times, so a seek to the wrong byte plays the wrong words under the right time.
+// A place is computed only where the rate is even. Otherwise the frames up to it are counted.
 
-import { ascii, readExactly, slices, viewOf } from "./container.js";
+import { ascii, joined, lastBefore, slices, viewOf } from "./container.js";
+import { framesFrom, startOfSound } from "./mp3-frames.js";
 
-/** @import {Container, File} from "./container.js" */
+/** @import {Container, File, Landmark, Track} from "./container.js" */
+/** @import {Frame} from "./mp3-frames.js" */
+/** @typedef {{isEven: boolean, seconds: number, bytes: number, shares: number[] | null}} Summary */
 
-const TAG_HEADER_BYTES = 10;
-/** The first frame may hold a summary of the rest, which ends within this. */
-const SUMMARY_BYTES = 160;
-/** Of layer III, by the numbers in a frame's header. */
-const MPEG_1 = { kilobits: [0, 32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320], samplesAFrame: 1152, rates: [44_100, 48_000, 32_000] };
-const MPEG_2 = { kilobits: [0, 8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160], samplesAFrame: 576, rates: [22_050, 24_000, 16_000] };
-const VERSIONS = [{ ...MPEG_2, rates: [11_025, 12_000, 8000] }, undefined, MPEG_2, MPEG_1];
+/** @type {Track[]} */
+const TRACKS = [{ id: 1, kind: "audio", type: "audio/mpeg" }];
 const SUMMARY_HAS = { frames: 1, bytes: 2, places: 4 };
 const PLACES = 100;
-
-/** Where the tags before the sound end. @param {File} file */
-async function startOfSound(file) {
-  for (let start = 0; ; ) {
-    const head = await readExactly(file, start, start + TAG_HEADER_BYTES);
-    if (ascii(head.subarray(0, 3)) !== "ID3") return start;
-    start += TAG_HEADER_BYTES + head.subarray(6).reduce((sum, byte) => sum * 128 + byte, 0);
-  }
-}
+/** How far into a file without a summary its rate is sampled. The later two only if it varies. */
+const PROBES = [0.5, 0.9, 0.25, 0.7];
+const SHORT_TAG_BYTES = 1 << 10;
+const LANDMARK_SECONDS = 5;
 
 /** @type {(file: File) => Promise<Container>} */
 export async function openMp3(file) {
-  const start = await startOfSound(file);
-  const frame = await readExactly(file, start, start + SUMMARY_BYTES);
-  const version = VERSIONS[(frame[1] >> 3) & 3];
-  const kilobits = version?.kilobits[frame[2] >> 4];
-  const rate = version?.rates[(frame[2] >> 2) & 3];
-  if (frame[0] !== 0xff || (frame[1] & 0xe6) !== 0xe2 || !version || !kilobits || !rate) throw new Error("it is not layer III");
+  const start = await startOfSound(file, 0);
+  const { frames, contents } = await stretchAt(file, start);
+  if (frames.length === 0) throw new Error("it is not layer III");
+  if (ascii(contents[0]).includes("VBRI")) throw new Error("its summary is of a kind that is not known");
+  const summary = summaryIn(contents[0], frames[0]);
+  // The frame with the summary has no sound, and may have another rate than the rest.
+  const [first, ...sample] = summary ? frames.slice(1) : frames;
+  const end = frames[0].offset + (summary?.bytes ?? 0);
+  // Files that were joined or cut short keep the summary of what they were.
+  const fits = summary?.seconds && summary.bytes > 0 && end <= file.size && !(await hasSoundFrom(file, end));
+  if (fits && summary.isEven) return byShares(file, first.offset, end, summary.seconds, null);
+  if (fits && summary.shares) return byShares(file, frames[0].offset, end, summary.seconds, summary.shares);
+  if (fits) return byCounting(file, first.offset, summary.seconds, true);
 
-  const size = file.size - start;
-  let seconds = size / (kilobits * 125);
-  /** For each hundredth of the time, the share of the bytes that comes before it. */
-  let shares = Array.from({ length: PLACES }, (_, at) => at / PLACES);
-  const text = ascii(frame);
-  if (text.includes("VBRI")) throw new Error("its summary is of a kind that is not known");
-  // Only a file whose frames differ in size has this mark.
-  const summary = text.indexOf("Xing");
-  if (summary >= 0) {
-    const flags = viewOf(frame).getUint32(summary + 4);
-    if (!(flags & SUMMARY_HAS.frames && flags & SUMMARY_HAS.places)) throw new Error("its summary has no places");
-    seconds = (viewOf(frame).getUint32(summary + 8) * version.samplesAFrame) / rate;
-    const places = summary + (flags & SUMMARY_HAS.bytes ? 16 : 12);
-    shares = Array.from(frame.subarray(places, places + PLACES), (place) => place / 256);
+  const isEven = () => sample.every(({ kilobits }) => kilobits === first.kilobits);
+  for (const [turn, share] of PROBES.entries()) {
+    if (turn < 2 || !isEven()) sample.push(...(await stretchAt(file, Math.floor(first.offset + share * (file.size - first.offset)))).frames);
   }
+  const size = file.size - first.offset;
+  if (isEven()) return byShares(file, first.offset, file.size, size / (first.kilobits * 125), null);
+  /** @param {"bytes" | "seconds"} name */
+  const total = (name) => sample.reduce((sum, frame) => sum + frame[name], 0);
+  return byCounting(file, first.offset, (size * total("seconds")) / total("bytes"), false);
+}
 
+/** The first few frames from `offset` on. @type {(file: File, offset: number) => Promise<{frames: Frame[], contents: Uint8Array[]}>} */
+async function stretchAt(file, offset) {
+  return (await framesFrom(file, offset).next()).value ?? { frames: [], contents: [] };
+}
+
+/** A short tag, or nothing, needs no fetch to tell. @type {(file: File, offset: number) => Promise<boolean>} */
+async function hasSoundFrom(file, offset) {
+  if (file.size - offset <= SHORT_TAG_BYTES) return false;
+  return (await stretchAt(file, await startOfSound(file, offset))).frames.length > 0;
+}
+
+/** What an encoder may say of the whole file, in its first frame. @type {(content: Uint8Array, frame: Frame) => Summary | null} */
+function summaryIn(content, frame) {
+  const found = /Xing|Info/.exec(ascii(content.subarray(0, 48)));
+  if (!found) return null;
+  let at = found.index + 4;
+  const next = () => viewOf(content).getUint32((at += 4) - 4);
+  const flags = next();
+  const seconds = flags & SUMMARY_HAS.frames ? next() * frame.seconds : 0;
+  const bytes = flags & SUMMARY_HAS.bytes ? next() : 0;
+  const shares = flags & SUMMARY_HAS.places ? Array.from(content.subarray(at, at + PLACES), (place) => place / 256) : null;
+  return { isEven: found[0] === "Info", seconds, bytes, shares };
+}
+
+/**
+ * `shares` has, for each hundredth of the time, the share of the bytes before it. Without them the rate is even.
+ * @type {(file: File, start: number, end: number, seconds: number, shares: number[] | null) => Container}
+ */
+function byShares(file, start, end, seconds, shares) {
   /** A decoder finds the next frame by itself. @param {number} time */
   function landmarkBefore(time) {
     const place = Math.max(0, Math.min(PLACES * (time / seconds), PLACES - 0.01));
-    const before = shares[Math.floor(place)];
-    const share = before + (place % 1) * ((shares[Math.floor(place) + 1] ?? 1) - before);
-    return { seconds: Math.max(0, time), offset: start + (time > 0 ? Math.floor(share * size) : 0) };
+    const [before, after] = [0, 1].map((step) => Math.floor(place) + step).map((at) => (shares ? (shares[at] ?? 1) : at / PLACES));
+    const share = before + (place % 1) * (after - before);
+    return { seconds: Math.max(0, time), offset: start + (time > 0 ? Math.floor(share * (end - start)) : 0) };
   }
 
   return {
-    tracks: [{ id: 1, kind: "audio", type: "audio/mpeg" }],
+    tracks: TRACKS,
     choose: async () => seconds,
     landmarkBefore,
     async *segmentsFrom(time) {
       let shift = /** @type {number | undefined} */ (time);
-      for await (const slice of slices(file, 1, landmarkBefore(time).offset)) {
+      for await (const slice of slices(file, 1, landmarkBefore(time).offset, end)) {
         yield { ...slice, shift };
         shift = undefined;
       }
+    },
+  };
+}
+
+/** Every time is exact, and a seek fetches all that lies before it. @type {(file: File, start: number, seconds: number, isLengthSure: boolean) => Container} */
+function byCounting(file, start, seconds, isLengthSure) {
+  /** @type {Landmark[]} */
+  const landmarks = [{ seconds: 0, offset: start }];
+  return {
+    tracks: TRACKS.map((track) => ({ ...track, isLengthGuessed: !isLengthSure })),
+    choose: async () => seconds,
+    landmarkBefore: (time) => lastBefore(landmarks, time),
+    async *segmentsFrom(time) {
+      const from = lastBefore(landmarks, time);
+      let reached = from.seconds;
+      /** The last stretch before `time`. It is played if the file ends sooner than was guessed. */
+      let passed;
+      for await (const { frames, contents } of framesFrom(file, from.offset)) {
+        if (frames.length === 0) continue;
+        const isNew = reached >= landmarks[landmarks.length - 1].seconds + LANDMARK_SECONDS;
+        if (isNew) landmarks.push({ seconds: reached, offset: frames[0].offset });
+        const segment = { id: 1, bytes: joined(contents), shift: reached };
+        reached = frames.reduce((sum, frame) => sum + frame.seconds, reached);
+        passed = reached <= time ? segment : undefined;
+        if (!passed) yield segment;
+      }
+      if (passed) yield passed;
     },
   };
 }

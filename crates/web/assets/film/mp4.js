@@ -23,6 +23,7 @@ const LEAD_IN_SECONDS = 0.3;
 /** An uncut track's edit starts a few frames in too, by its encoder's delay. */
 const DELAY_SECONDS_MAX = 0.5;
 const TRACK_IS_ON = 0x1;
+const PLAIN_SOUND = /^(sowt|twos|lpcm|ipcm|fpcm|in24|in32|fl32|fl64|ulaw|alaw|raw ?)$/;
 const KINDS = new Map(/** @type {const} */ ([["vide", "video"], ["soun", "audio"]]));
 
 /** @type {(file: File) => Promise<Container>} */
@@ -47,7 +48,7 @@ class Mp4 {
     this.movie = movie;
     this.headerEnd = headerEnd;
     /** @type {Track[]} */
-    this.tracks = movie.moov.traks.flatMap(described);
+    this.tracks = movie.moov.traks.flatMap((/** @type {any} */ trak) => described(trak, movie.moov));
   }
 
   /** @param {number[]} ids */
@@ -152,16 +153,25 @@ class Mp4 {
   }
 }
 
-/** @type {(trak: any) => Track[]} */
-function described(trak) {
+/** @type {(trak: any, moov: any) => Track[]} */
+function described(trak, moov) {
   const kind = KINDS.get(trak.mdia.hdlr.handler);
   if (!kind || !(trak.tkhd.flags & TRACK_IS_ON)) return [];
   const { stsd, stsz } = trak.mdia.minf.stbl;
   if (stsd.entries.length !== 1) throw new Error("a track changes its coding");
   const codec = stsz ? stsd.entries[0].getCodec().replace(/^(Opus|fLaC)$/, (/** @type {string} */ name) => name.toLowerCase()) : "none";
-  const parts = (trak.edts?.elst?.entries ?? []).filter((/** @type {any} */ edit) => edit.media_time >= 0);
-  const isCut = parts.length > 1 || parts[0]?.media_time > DELAY_SECONDS_MAX * trak.mdia.mdhd.timescale;
-  return [{ id: trak.tkhd.track_id, kind, isCut, type: `${kind}/mp4; codecs="${codec}"` }];
+  const isAnyOff = moov.traks.some((/** @type {any} */ it) => it.mdia.hdlr.handler === trak.mdia.hdlr.handler && !(it.tkhd.flags & TRACK_IS_ON));
+  const hidesSome = isAnyOff || isCut(trak, moov);
+  return [{ id: trak.tkhd.track_id, kind, hidesSome, isUncompressed: PLAIN_SOUND.test(codec), type: `${kind}/mp4; codecs="${codec}"` }];
+}
+
+/** Whether its edit list leaves out its start, its end or a part in the middle. @type {(trak: any, moov: any) => boolean} */
+function isCut({ edts, mdia: { mdhd } }, { mvhd }) {
+  const [first, ...more] = (edts?.elst?.entries ?? []).filter((/** @type {any} */ edit) => edit.media_time >= 0);
+  if (!first) return false;
+  const [start, length] = [first.media_time / mdhd.timescale, first.segment_duration / mvhd.timescale];
+  const isEndCut = length > 0 && start + length < mdhd.duration / mdhd.timescale - DELAY_SECONDS_MAX;
+  return more.length > 0 || start > DELAY_SECONDS_MAX || isEndCut;
 }
 
 /** @type {(movie: any, trak: any) => Played} */

@@ -1,51 +1,14 @@
 // @ts-check
-// WebM, which MediaSource takes as it is. This only finds its codecs, its length and the places to seek to.
+// WebM, which MediaSource takes almost as it is. This finds its codecs, its length and the places to seek to.
 
-import { ascii, lastBefore, readExactly, slices, viewOf } from "./container.js";
+import { ascii, lastBefore, readExactly, viewOf } from "./container.js";
+import { HEADER_BYTES_MAX, ID, children, extentOf, numberIn, unsigned } from "./ebml.js";
+import { clustersFrom } from "./webm-clusters.js";
 
 /** @import {Container, File, Landmark} from "./container.js" */
 
-/** Of Matroska's elements, from RFC 9559. */
-const ID = {
-  segment: 0x18538067, seekHead: 0x114d9b74, seek: 0x4dbb, seekId: 0x53ab, seekPosition: 0x53ac,
-  info: 0x1549a966, timestampScale: 0x2ad7b1, duration: 0x4489,
-  tracks: 0x1654ae6b, trackEntry: 0xae, codecId: 0x86, flagEnabled: 0xb9, cluster: 0x1f43b675,
-  cues: 0x1c53bb6b, cuePoint: 0xbb, cueTime: 0xb3, cuePositions: 0xb7, cueCluster: 0xf1,
-};
 const CODECS = new Map([["V_VP8", "vp8"], ["V_VP9", "vp9"], ["V_AV1", "av01.0.04M.08"], ["A_OPUS", "opus"], ["A_VORBIS", "vorbis"]]);
-const HEADER_BYTES_MAX = 12;
 const NANOSECONDS_A_TICK = 1_000_000;
-
-/** @param {Uint8Array} bytes */
-const unsigned = (bytes) => bytes.reduce((sum, byte) => sum * 256 + byte, 0);
-
-/**
- * The element that begins at `start`, given its first bytes. Each of its two numbers says its own length in leading zeros.
- * @type {(head: Uint8Array, start: number) => {id: number, body: number, end: number}}
- */
-function extentOf(head, start) {
-  const idLength = Math.clz32(head[0]) - 23;
-  const sizeLength = Math.clz32(head[idLength]) - 23;
-  if (idLength > 4 || sizeLength > 8) throw new Error("an element is malformed");
-  const size = head.slice(idLength, idLength + sizeLength);
-  size[0] &= 0xff >> sizeLength;
-  const body = start + idLength + sizeLength;
-  return { id: unsigned(head.subarray(0, idLength)), body, end: body + unsigned(size) };
-}
-
-/** The content of each child with this id. @type {(parent: Uint8Array | undefined, id: number) => Uint8Array[]} */
-function children(parent, id) {
-  const found = [];
-  for (let at = 0; parent && at < parent.length; ) {
-    const child = extentOf(parent.subarray(at), at);
-    if (child.id === id) found.push(parent.subarray(child.body, child.end));
-    at = child.end;
-  }
-  return found;
-}
-
-/** @type {(parent: Uint8Array | undefined, id: number) => number} It is 0 if there is none. */
-const numberIn = (parent, id) => unsigned(children(parent, id)[0] ?? new Uint8Array());
 
 /** @type {(file: File) => Promise<Container>} */
 export async function openWebm(file) {
@@ -65,6 +28,7 @@ export async function openWebm(file) {
   const isAnyOff = entries.some((entry) => children(entry, ID.flagEnabled).some((flag) => unsigned(flag) === 0));
   if (isAnyOff || new Set(names.map((name) => name[0])).size < names.length) throw new Error("its tracks must be chosen from");
   const kind = names.some((name) => name.startsWith("V_")) ? "video" : "audio";
+  const pictureTrack = numberIn(entries[names.findIndex((name) => name.startsWith("V_"))], ID.trackNumber);
   const type = `${kind}/webm; codecs="${names.map((name) => CODECS.get(name) ?? "none").join(",")}"`;
   const tickSeconds = (numberIn(part(ID.info), ID.timestampScale) || NANOSECONDS_A_TICK) / 1e9;
   /** @type {Landmark[]} */
@@ -90,7 +54,7 @@ export async function openWebm(file) {
     landmarkBefore: (seconds) => lastBefore(landmarks, seconds),
     async *segmentsFrom(seconds) {
       yield { id: 1, bytes: header.slice() };
-      yield* slices(file, 1, lastBefore(landmarks, seconds).offset);
+      for await (const bytes of clustersFrom(file, lastBefore(landmarks, seconds).offset, pictureTrack)) yield { id: 1, bytes };
     },
   };
 }

@@ -677,6 +677,8 @@ and-more-type-a-path = And { $more } more. Type a path to reach them.
 
 only-sound-is-played = Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.
 no-sound-is-played = No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.
+its-length-is-a-guess = This file does not say how long it is, so the length is a guess. A jump ahead waits for all that lies between.
+its-sound-is-not-played-here = Its sound cannot be played as it arrives. Save the file, and open it in a player.
 the-start-is-not-played = This film was trimmed, and its first { $time } cannot be played here. Save the file, and open it in a player.
 this-browser-would-show-cuts = This was edited, and this browser would play what was cut out. Save the file, and open it in a player.
 this-cannot-be-played-any = This cannot be played any further: the file is damaged here, or this browser cannot decode it. Save it, and open it in a player.

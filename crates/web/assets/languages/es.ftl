@@ -674,6 +674,8 @@ and-more-type-a-path = Y { $more } más. Escribe una ruta para llegar a ellos.
 
 only-sound-is-played = Solo se reproduce el sonido. Si el archivo tiene imagen, este navegador no puede decodificarla: guarda el archivo y ábrelo en un reproductor.
 no-sound-is-played = No se reproduce sonido. Si el archivo lo tiene, este navegador no puede decodificarlo: guarda el archivo y ábrelo en un reproductor.
+its-length-is-a-guess = Este archivo no indica cuánto dura, así que la duración es una estimación. Un salto hacia delante espera a todo lo que hay en medio.
+its-sound-is-not-played-here = Su sonido no se puede reproducir mientras llega. Guarda el archivo y ábrelo en un reproductor.
 the-start-is-not-played = Este vídeo se recortó, y su comienzo ({ $time }) no puede reproducirse aquí. Guarda el archivo y ábrelo en un reproductor.
 this-browser-would-show-cuts = Esto se editó, y este navegador reproduciría lo que se cortó. Guarda el archivo y ábrelo en un reproductor.
 this-cannot-be-played-any = No se puede seguir reproduciendo: el archivo está dañado aquí, o este navegador no puede decodificarlo. Guárdalo y ábrelo en un reproductor.

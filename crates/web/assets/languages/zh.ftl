@@ -586,6 +586,8 @@ and-more-type-a-path = 还有 { $more } 项。输入路径即可访问。
 
 only-sound-is-played = 只播放了声音。如果文件有画面，本浏览器无法解码：请保存文件，用播放器打开。
 no-sound-is-played = 没有播放声音。如果文件有声音，本浏览器无法解码：请保存文件，用播放器打开。
+its-length-is-a-guess = 此文件没有注明时长，所以显示的时长只是估计。向后面跳转时，要等中间的内容全部到达。
+its-sound-is-not-played-here = 它的声音无法边接收边播放。请保存文件，用播放器打开。
 the-start-is-not-played = 这段视频经过剪辑，开头的 { $time } 无法在这里播放。请保存文件，用播放器打开。
 this-browser-would-show-cuts = 此文件经过剪辑，而本浏览器会播放被剪掉的部分。请保存文件，用播放器打开。
 this-cannot-be-played-any = 无法继续播放：文件在此处已损坏，或本浏览器无法解码。请保存后用播放器打开。
