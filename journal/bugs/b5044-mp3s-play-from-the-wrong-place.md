@@ -1,9 +1,13 @@
-# B5044: MP3s of speech, or of varying rate, play minutes from where they say (open)
+# B5044: MP3s played minutes from where they said
 
-**Found by** two model testers, in Chromium. A file of 20 minutes at 32 kbit/s showed as 11:26.
+**Found by** two model testers of 0.8. Twenty minutes of speech showed as 11:26, and 6:40 played 11:40.
 
-**Cause, from reading.** `film/mp3.js` takes the rate of the first frame, which is often the encoder's `Info` frame.
+**Cause.** The first frame's rate was taken for the file's. That frame is often a summary with a higher rate, and a file of varying rate may have none.
 
-**To try.** Hand the verified bytes to the browser's own player where our parsing is unsure. No fix has been tried.
+**Fix.** A summary counts only if the file's sound ends where it says, which joined and truncated files fail. Without one the rate is sampled at the start, the middle and near the end. If it varies, a seek counts the frames up to its time, and the page says that the length is a guess.
 
-**Test.** None.
+**Turned down.** The browser's own player: Chromium gave 837 s for 600, and second 212 for 200.
+
+**Cost.** A file without a summary starts two small fetches later, or four if its rate varies, and a seek in the latter fetches all that lies before it. A file whose rate differs only between the samples is still misjudged. With a summary and a varying rate, a seek is as exact as the summary: a 256th of the file's bytes.
+
+**Tests.** `film/mp3.test.mjs` compares each seek with ffprobe's list of frames, on files from LAME. `an_mp3_without_a_summary_…` is in `scripts/browsing/odd_films.py`.
