@@ -1,6 +1,6 @@
 //! Reads for clients: the XOR of a stack's blocks, through the cache.
 
-use std::{pin::pin, sync::Arc};
+use std::{future::ready, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -21,7 +21,7 @@ use shelf_storage::{
     },
     holder::calls::{AskToWriteBack, Put, Reason, WRITE_CALL_MAX},
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 const WRITE_BACKS_MAX: usize = 64;
 
@@ -29,10 +29,13 @@ pub struct Reader {
     gatherer: Gatherer,
     cache: Arc<Cache>,
     write_backs: Arc<Semaphore>,
-    /// Rebuilds of blocks whose holders are only busy. One gets round a holder that merely says
-    /// so, and more would add to the load that caused them.
+    /// The reads that rebuild blocks whose holders are only busy. One gets round holders that merely
+    /// say so, and more would add to the load that caused them.
     detours: Semaphore,
 }
+
+/// A read's turn to go round busy holders. Its blocks share it, as none is of use without the others.
+type Detour<'a> = OnceCell<SemaphorePermit<'a>>;
 
 impl Reader {
     pub fn new(gatherer: Gatherer, cache: Arc<Cache>) -> Self {
@@ -52,20 +55,26 @@ impl Reader {
         {
             return Err(Refusal::Malformed);
         }
-        let blocks = stripes.iter().map(|&stripe| self.block(BlockAddress { stripe, column }));
+        let detour = Detour::new();
+        let blocks =
+            stripes.iter().map(|&stripe| self.block(BlockAddress { stripe, column }, &detour));
         let blocks = join_all(blocks).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         let mut sum = blocks[0][range.clone()].to_vec();
         blocks[1..].iter().for_each(|block| xor_into(&mut sum, &block[range.clone()]));
         Ok(sum.into())
     }
 
-    async fn block(&self, address: BlockAddress) -> Result<Bytes, Refusal> {
+    async fn block<'a>(
+        &'a self,
+        address: BlockAddress,
+        detour: &Detour<'a>,
+    ) -> Result<Bytes, Refusal> {
         let read = pin!(async {
             let mut search = Search::new(&self.gatherer, Some(&self.cache), address);
             let block = match search.first().await {
                 Some(block) => block,
                 // Boxed, so that the usual read does not carry the state of the rare one.
-                None => self.recover(address, &mut search).boxed().await?,
+                None => self.recover(address, &mut search, detour).boxed().await?,
             };
             // Whoever served it may be keeping it from them. A newcomer waits for its moves.
             for holder in search.lacking {
@@ -79,15 +88,27 @@ impl Reader {
     }
 
     /// Tries the first fallbacks, then parity, then the deepest fallbacks.
-    async fn recover(
-        &self,
+    async fn recover<'a>(
+        &'a self,
         address: BlockAddress,
         search: &mut Search<'_>,
+        detour: &Detour<'a>,
     ) -> Result<CheckedBlock, Refusal> {
-        let detour = search.met_busy().then(|| self.detours.try_acquire()).transpose();
-        let Ok(_detour) = detour else { return search.settle().await.ok_or(Refusal::Busy) };
+        let met_busy = search.met_busy();
+        let take_if_free = || ready(self.detours.try_acquire());
+        if met_busy
+            && self.gatherer.stats.is_surely_crowded()
+            && detour.get_or_try_init(take_if_free).await.is_err()
+        {
+            return search.settle().await.ok_or(Refusal::Busy);
+        }
+        // Outside a real crowd "busy" may be a lie, so the read neither skips the fallbacks, where
+        // other couriers shelter what they have rebuilt, nor gives up its place in line (B5462).
         if let Some(block) = search.near().await {
             return Ok(block);
+        }
+        if met_busy {
+            detour.get_or_try_init(|| self.detours.acquire()).await.map_err(|_| Refusal::Busy)?;
         }
         let race = select(search.settle().boxed(), self.rebuild(address).boxed());
         let rebuilt = match race.await {

@@ -331,6 +331,27 @@ fn no_excuse_of_the_public_holders_keeps_a_courier_from_searching() {
     assert_eq!(crate::in_parallel(plans, |&plan| run(QUICK, &[(plan, 10_000)])[0]), [true; 4]);
 }
 
+/// Each block is easily rebuilt, but a read needs all three at once.
+#[test]
+fn b5462_reads_get_round_holders_that_say_busy_for_every_block_of_their_stacks() {
+    World::run(1, async |world| {
+        world.set_conditions(Conditions { delay: Duration::from_millis(36), ..Default::default() });
+        let cluster = Cluster::start(&world, ClusterSpec { seed_stripes: 6, ..spec(210) });
+        sleep(MOMENT).await;
+        let blocks = cluster.seed_stripes.iter().map(|&stripe| BlockAddress { stripe, column: 0 });
+        let liars = public_holders(&cluster, &Vec::from_iter(blocks));
+        liars.iter().for_each(|it| behave(cluster.server(it), Manner::Busy));
+        let courier =
+            cluster.house(House::Courier).find_map(|it| it.with(|it| it.courier().clone()));
+        let courier = courier.unwrap();
+        let reads = cluster.seed_stripes.chunks(3).map(|stack| {
+            courier.answer(Errand::Read { stripes: stack.to_vec(), column: 0, offset: 0, len: 9 })
+        });
+        let answers = join_all(reads).await;
+        assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+    });
+}
+
 /// Together they take well over a tenth of the fleet.
 fn six_raids_at_once() -> &'static [Vec<Option<Duration>>] {
     static WAITS: OnceLock<Vec<Vec<Option<Duration>>>> = OnceLock::new();
