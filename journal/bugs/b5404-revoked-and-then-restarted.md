@@ -4,10 +4,17 @@
 
 **Causes.** No roster shows where a revoked holder was, and what a keeper owed for it was only in memory (B5404). A keeper also said that it owed nothing during the grace period before it looks (B5405).
 
-**Fix.** The bookmark notes at once that a holder was revoked, until nothing is owed. A keeper that starts with that note takes the first copies that it finds for orphans: a 64th of its slots, and 104. Repair saves a stripe from any one column. From a holder's leaving until the look, a keeper says "unknown".
+**Fix** (`spares/revocations.rs`). At a revocation a keeper writes the roster from before it to `earlier.toml`, and empties that file once it owes nothing. After a start it looks at each copy against that roster too. From a holder's leaving until the look, it says "unknown".
 
-**Cost.** Such a restart passes those copies on twice each, needed or not. `steward status` fails for a grace period after a holder has left.
+| Option | Verdict |
+|---|---|
+| A flag in the bookmark, and after a start the first 64th of the copies taken for orphans | Built first. On large disks it missed one lost stripe in ten (calculated), the status passed, and a resize dropped the flag |
+| The revoked holders in the bookmark | It has room for three |
+| The revoked holders in a file | Loses the settled ring, which is where blocks lie during a growth |
+| **The whole roster in a file** | Chosen. It is public, so R14 allows it |
 
-**Left.** On large disks the sample is about 3% of the copies, which misses about one lost stripe in ten (calculated). Those wait until their first copy ends, and no status shows them. A resize in that time drops the note.
+**Cost.** One more copy of the roster on the disk, for about a grace period after each revocation. `steward status` fails for a grace period after a holder has left.
 
-**Test.** `raids::last_copies::b5404_…`.
+**Left.** The file has the roster from before the first revocation that is still owed. So it lacks a holder that joins, gets blocks and is revoked in that time. Those blocks are found [as their copies end](b5000-restarted-keepers-never-restore.md).
+
+**Tests.** `raids::last_copies::b5404_…` (two).

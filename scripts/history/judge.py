@@ -37,6 +37,7 @@ FULL_MESSAGE = re.compile("the network is (full|busy: it is nearly full)")
 UNUSED_SHARE_MAX = 0.1
 SERVER_FILES = {
     "blocks",
+    "earlier.toml",
     "identity.key",
     "lock",
     "network.toml",

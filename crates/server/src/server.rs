@@ -26,7 +26,7 @@ use shelf_storage::{
     fitness::Fitness,
     holder::{Holder, Space},
     repair::{Charge, Repair, drain::Drainer},
-    spares::{SpareDuty, Spares},
+    spares::{EarlierRoster, SpareDuty, Spares},
 };
 use shelf_store::{Records, Store};
 
@@ -45,6 +45,7 @@ pub struct Config {
     pub notices: Records,
     /// Where a witness keeps spent tokens.
     pub spent: Records,
+    pub earlier_roster: EarlierRoster,
     pub limits: Limits,
 }
 
@@ -84,7 +85,7 @@ impl Server {
         mut registry: Registry,
         wrap: impl FnOnce(Arc<Courier>) -> Arc<dyn Answers>,
     ) -> Self {
-        let Config { identity, directory, store, notices, spent, limits } = config;
+        let Config { identity, directory, store, notices, spent, earlier_roster, limits } = config;
         let node = Node::new(host.clone(), identity, directory, limits);
         node.savings.iter().for_each(|it| it.register(&mut registry));
         let mut router = Router::new();
@@ -96,7 +97,14 @@ impl Server {
         let relay =
             Relay::new(node.clone(), wrap(courier.clone()), notices.bulletin(), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
-        Spares::start(&node, holder.clone(), repair.clone(), &mut router, &mut registry);
+        Spares::start(
+            &node,
+            holder.clone(),
+            repair.clone(),
+            earlier_roster,
+            &mut router,
+            &mut registry,
+        );
         let drainer = Drainer::start(repair.clone(), &mut router);
         let leaver = Leaver::start(node.clone(), holder.clone(), &mut router, &mut registry);
         shelf_feedstore::notices::start(notices, &mut router, &mut registry);

@@ -17,7 +17,7 @@ use super::{
     Folder, Settings,
     ahead::AHEAD,
     apply::REQUEST,
-    folder::{IDENTITY, LOG, RETIRING, ROSTER, SAVINGS, SETTINGS},
+    folder::{EARLIER_ROSTER, IDENTITY, LOG, RETIRING, ROSTER, SAVINGS, SETTINGS},
 };
 
 const LOG_KINDS_SHOWN: usize = 20;
@@ -43,6 +43,7 @@ fn describe(folder: &Folder, settings: &Settings, path: &Path) -> &'static str {
         (&settings.blocks, "The block store. See below."),
         (&settings.network, "Public. Names the network, its stewards and its servers."),
         (Path::new(ROSTER), "Public. A newer list of the servers."),
+        (Path::new(EARLIER_ROSTER), "Public. That list before a recent revocation, or empty."),
         (
             Path::new(super::records::NOTICES),
             "Noise. Holds every feed's notice, as all holders do.",

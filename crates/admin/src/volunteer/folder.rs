@@ -25,6 +25,7 @@ use super::{
 pub const SETTINGS: &str = "server.toml";
 pub const IDENTITY: &str = "identity.key";
 pub const ROSTER: &str = "roster.toml";
+pub const EARLIER_ROSTER: &str = "earlier.toml";
 pub const LOG: &str = "server.log";
 pub const RETIRING: &str = "retiring";
 pub const SAVINGS: &str = "savings";

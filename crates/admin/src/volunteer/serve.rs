@@ -17,13 +17,15 @@ use shelf_net::{
     rpc::Peers,
 };
 use shelf_runtime::{Reach, RecordsAt, files, logging, process};
-use shelf_server::{Config, Server, gossip, plan::with_headers, savings::SavingsFile};
+use shelf_server::{
+    Config, Server, gossip, plan::with_headers, savings::SavingsFile, spares::EarlierRoster,
+};
 use shelf_store::Store;
 use tokio::time::sleep;
 
 use super::{
     Folder, Settings,
-    folder::{RETIRING, SAVINGS},
+    folder::{EARLIER_ROSTER, RETIRING, SAVINGS},
     records, resize, upgrade,
 };
 use crate::metrics;
@@ -58,6 +60,7 @@ pub fn run(folder: &Folder) -> Result<()> {
     let spent = folder.open_spent(&settings, &identity)?;
     let passes_capacity = resize::passes_capacity(folder, &settings);
     let savings = SavingsFile::open(Arc::new(RecordsAt(folder.file(SAVINGS))));
+    let earlier_roster = EarlierRoster::open(Arc::new(RecordsAt(folder.file(EARLIER_ROSTER))));
     drop(folder.lock_port());
 
     shelf_runtime::run(settings.threads(), |machine| async move {
@@ -103,6 +106,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             store: store.clone(),
             notices,
             spent,
+            earlier_roster,
             limits,
         };
         let server = Arc::new(Server::start_with(host.clone(), config, registry));

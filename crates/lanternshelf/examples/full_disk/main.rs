@@ -34,7 +34,9 @@ use shelf_net::{
     rpc::Peers,
 };
 use shelf_runtime::{Reach, Threads};
-use shelf_server::{Config, Limits, Server, holder::calls::Get, repair::calls::Digest};
+use shelf_server::{
+    Config, Limits, Server, holder::calls::Get, repair::calls::Digest, spares::EarlierRoster,
+};
 use shelf_store::{Disk, FileDisk, Records, Store, StoreKey};
 use tokio::time::sleep;
 
@@ -164,6 +166,7 @@ fn serve(me: u8, args: &Args, names: &[StripeName]) -> Result<()> {
             store: store.clone(),
             notices,
             spent: Records::open(Arc::new(NoDisk), &store_key, rng.random())?,
+            earlier_roster: EarlierRoster::open(Arc::new(parking_lot::Mutex::new(Vec::new()))),
             limits,
         };
         let _server = Server::start(host, config);

@@ -24,6 +24,7 @@ use shelf_server::{
     plan::{Plan, with_headers},
     relay::Answers,
     savings::{ADVANCE, Levels, REPAIR_INCOME_PARTS, SavingsFile},
+    spares::EarlierRoster,
 };
 use shelf_store::{Disk, Records, Store, StoreError, StoreKey, disk_bytes_for};
 
@@ -52,6 +53,8 @@ pub struct Site {
     pub spent_disk: Arc<SimDisk>,
     /// The file of a plan's savings.
     pub savings_file: Arc<Mutex<Vec<u8>>>,
+    /// The file of the roster from before a revocation.
+    pub earlier_roster: Arc<Mutex<Vec<u8>>>,
     pub identity: Arc<Identity>,
     pub member: Member,
     /// Applies from the next start.
@@ -144,6 +147,7 @@ impl SimServer {
             notice_disk,
             spent_disk,
             savings_file: Arc::default(),
+            earlier_roster: Arc::default(),
             identity,
             member,
             limits,
@@ -282,6 +286,7 @@ impl SimServer {
         let config = Config {
             notices: notices.expect("no newer program has used the disk"),
             spent: spent.expect("no newer program has used the disk"),
+            earlier_roster: EarlierRoster::open(self.earlier_roster.clone()),
             identity: self.identity.clone(),
             directory: directory.clone(),
             store: store.clone(),

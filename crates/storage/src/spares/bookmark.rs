@@ -23,8 +23,6 @@ pub struct Bookmark {
     pub lead: Lead,
     /// Whether the fleet has grown past the size that gives spare copies, and has yet to settle.
     pub is_crossing: bool,
-    /// Whether holders have been revoked whose orphans may not all be saved. No later roster shows them.
-    pub has_unseen_orphans: bool,
     /// The date by which copies end, or zero before the first. A jump of the date erases nothing.
     pub steady_date: Duration,
     /// Until when copies that version 0.7 gave are kept.
@@ -43,7 +41,7 @@ pub struct Backlog {
 /// What version 0.8 stored, with its version first.
 type FirstPart = (u8, Due, [Duration; ROUNDS_KEPT as usize], Duration, Duration);
 /// What version 2 adds.
-type SecondPart = (Duration, bool, bool, Option<Backlog>);
+type SecondPart = (Duration, bool, Option<Backlog>);
 
 impl Bookmark {
     pub fn decode(note: &[u8]) -> Option<Self> {
@@ -53,17 +51,9 @@ impl Bookmark {
             _ => return None,
         };
         let (_, given_to, ahead_until, steady_date, undated_until) = first;
-        let (reached, is_crossing, has_unseen_orphans, backlog) = second;
+        let (reached, is_crossing, backlog) = second;
         let lead = Lead { ahead_until, reached };
-        Some(Self {
-            given_to,
-            backlog,
-            lead,
-            is_crossing,
-            has_unseen_orphans,
-            steady_date,
-            undated_until,
-        })
+        Some(Self { given_to, backlog, lead, is_crossing, steady_date, undated_until })
     }
 
     /// The dates of losses and of the upgrade are rounded up to a day.
@@ -72,8 +62,7 @@ impl Bookmark {
         let undated_until = round_up_to_a_day(self.undated_until);
         let first: FirstPart =
             (VERSION, self.given_to, ahead_until, self.steady_date, undated_until);
-        let second: SecondPart =
-            (self.lead.reached, self.is_crossing, self.has_unseen_orphans, self.backlog.clone());
+        let second: SecondPart = (self.lead.reached, self.is_crossing, self.backlog.clone());
         wire::encode(&(first, second)).to_vec()
     }
 
@@ -195,8 +184,8 @@ mod tests {
         };
         assert_eq!(Bookmark::decode(&note).as_ref(), Some(&expected));
 
-        // One more date, two flags, and a backlog of three rounds and positions.
-        let note = [&[2], &note[1..], &[6, 0, 1, 0, 1, 8, 1, 9, 1, 7, 1]].concat();
+        // One more date, a flag, and a backlog of three rounds and positions.
+        let note = [&[2], &note[1..], &[6, 0, 1, 1, 8, 1, 9, 1, 7, 1]].concat();
         let [start, next, end] = [7, 8, 9].map(|round| Due { round, position: 1 });
         expected.lead.reached = Duration::from_secs(6);
         expected.is_crossing = true;

@@ -3,7 +3,7 @@
 //! Disks fill unevenly, so some keepers run out of third copies to give up while most have many.
 //! The next keeper learns only who kept the copy before, and it takes no needed copy's place.
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use shelf_format::CheckedBlock;
 use shelf_store::SpareCopy;
 use tokio::sync::mpsc::{self, Receiver, Sender};
@@ -43,10 +43,11 @@ impl Spares {
 
     pub(super) async fn hand_on_ousted(&self, mut inbox: Receiver<Ousted>) {
         let copies = stream::poll_fn(|context| inbox.poll_recv(context));
-        copies.for_each_concurrent(COPIES_AT_ONCE, |it| self.hand_on(it)).await;
+        copies.for_each_concurrent(COPIES_AT_ONCE, |it| self.hand_on(it).map(drop)).await;
     }
 
-    async fn hand_on(&self, (due, block): Ousted) {
+    /// Returns whether another keeper has taken it.
+    pub(super) async fn hand_on(&self, (due, block): Ousted) -> bool {
         let (roster, peers) = (self.node.directory.current(), self.node.peers.background());
         let urgency = Urgency::Polite;
         for _ in 0..DRAWS {
@@ -57,8 +58,9 @@ impl Spares {
             }
             self.pace(1).await;
             if self.send(&keeper, due.round, urgency, block.clone(), CALL_MAX).await == Ok(true) {
-                return;
+                return true;
             }
         }
+        false
     }
 }

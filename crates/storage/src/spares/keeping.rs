@@ -105,6 +105,7 @@ impl Spares {
             for copy in found {
                 self.keeping.ledger.lock().adopt(copy.position, copy.round);
                 self.restoring.note_found(copy.position);
+                self.note_if_double(copy.position);
             }
             self.metrics.copies.set(self.store.spare_len() as i64);
             sleep(began.elapsed().min(UPKEEP_EVERY)).await;
@@ -188,6 +189,7 @@ impl Spares {
             }
             // A saved block may have taken its room meanwhile.
             spares.erase(position).await;
+            spares.note_if_double(position);
             spares.metrics.copies.set(spares.store.spare_len() as i64);
             drop(disk);
             // In a full fleet, copies end in this way and not by their date.

@@ -8,6 +8,7 @@
 mod bookmark;
 mod calendar;
 pub mod calls;
+mod doubles;
 mod duty;
 mod givers;
 mod giving;
@@ -19,6 +20,7 @@ mod losses;
 mod old_disk;
 mod reminding;
 mod restoring;
+mod revocations;
 mod rounds;
 mod shares;
 mod showing;
@@ -55,6 +57,7 @@ use self::{
     bookmark::Bookmark,
     calendar::Calendar,
     calls::{AskBearings, Bearings, Emptied, Give, Offer, Remind, Seek, Shelter},
+    doubles::Doubles,
     giving::Giving,
     handing_on::Ousted,
     keeping::Keeping,
@@ -67,6 +70,7 @@ use self::{
 };
 pub use self::{
     duty::SpareDuty,
+    revocations::EarlierRoster,
     timetable::{Due, ROUND},
 };
 use crate::{holder::Holder, repair::Repair};
@@ -86,6 +90,8 @@ pub struct Spares {
     disk_age: DiskAge,
     bookmark: Mutex<Bookmark>,
     calendar: Calendar,
+    doubles: Doubles,
+    earlier_roster: EarlierRoster,
     /// The holders that have lately said that they were emptied. The roster bounds it.
     emptied: Mutex<BTreeSet<ServerId>>,
     giving: Giving,
@@ -127,6 +133,7 @@ pub(crate) fn may_exist(holder: &Holder) -> bool {
 pub fn note_new_block(holder: &Holder, position: u64) {
     if let Some(spares) = Spares::of(holder).filter(|it| it.has_begun_giving()) {
         spares.note_arrival(position);
+        spares.note_if_double(position);
         spares.queue_new_block(position);
         spares.plan_reminders(position);
     }
@@ -136,6 +143,7 @@ pub fn note_new_block(holder: &Holder, position: u64) {
 pub(crate) fn note_repaired_block(holder: &Holder, position: u64) {
     if let Some(spares) = Spares::of(holder) {
         spares.note_arrival(position);
+        spares.note_if_double(position);
     }
 }
 
@@ -152,6 +160,7 @@ impl Spares {
         node: &Arc<Node>,
         holder: Arc<Holder>,
         repair: Arc<Repair>,
+        earlier_roster: EarlierRoster,
         router: &mut Router,
         registry: &mut Registry,
     ) {
@@ -160,17 +169,19 @@ impl Spares {
         let bookmark = Bookmark::decode(holder.store().spare_note());
         let was_blank = bookmark.is_none() && holder.store().is_empty();
         // It still lists the holders that were revoked while this server was down.
-        let first_roster = node.directory.current();
+        let first = node.directory.fork();
         let spares = Arc::new(Self {
             node: node.clone(),
             store: holder.store().clone(),
-            disk_age: DiskAge::new(was_blank, first_roster.clone()),
+            disk_age: DiskAge::new(was_blank, first.current()),
             holder,
             repair,
             started: Instant::now(),
             has_run_before: bookmark.is_some(),
             bookmark: Mutex::new(bookmark.unwrap_or_default()),
             calendar: Calendar::new(node.host.rng()),
+            doubles: Doubles::default(),
+            earlier_roster,
             emptied: Mutex::default(),
             giving,
             keeping: Keeping::new(),
@@ -214,10 +225,11 @@ impl Spares {
                 spares.watch_keepers(),
                 spares.give_new_blocks(new_blocks),
                 spares.give_reminders(),
-                spares.find_orphans(first_roster.clone()),
-                spares.note_revocations(first_roster),
+                spares.find_orphans(first.current()),
+                spares.note_revocations(first),
                 spares.restore_orphans(),
                 spares.hand_on_ousted(ousted_inbox),
+                spares.move_doubles(),
             );
         });
     }

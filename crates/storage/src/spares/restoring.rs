@@ -1,15 +1,15 @@
 //! Makes a spare copy a saved one when its block has no other (R12). Repair then treats it as any
 //! last copy that is out of place.
 //!
-//! The roster shows most such *orphans*. It shows no holder that was wiped, or that was revoked
-//! before this keeper started. So a keeper also asks for each block before it lets its copy go.
+//! The roster shows most such *orphans*. It shows no holder that was wiped, so a keeper also asks
+//! for each block before it lets its copy go.
 
 use std::{collections::BTreeMap, future::ready, mem, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shelf_format::{BlockAddress, CheckedBlock};
-use shelf_net::{placement::HOLDER_HOUSES, roster::Roster};
+use shelf_net::roster::Roster;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout_at},
@@ -82,53 +82,26 @@ impl Spares {
         is_known.then(|| self.restoring.owed.lock().len())
     }
 
-    /// Has the bookmark say at once that a holder was revoked, in case of a restart before the look.
-    pub(super) async fn note_revocations(&self, mut last: Arc<Roster>) {
-        loop {
-            let generation = self.node.directory.generation();
-            let now = self.node.directory.current();
-            let mut holders = HOLDER_HOUSES.iter().flat_map(|house| last.admitted_in(*house));
-            if holders.any(|it| now.admitted(&it.id()).is_none()) && self.are_in_use() {
-                self.set_has_unseen_orphans(true);
-            }
-            last = now;
-            self.node.directory.changed(generation).await;
-        }
-    }
-
-    fn set_has_unseen_orphans(&self, value: bool) {
-        if mem::replace(&mut self.bookmark.lock().has_unseen_orphans, value) != value {
-            self.watching.news.notify_one();
-        }
-    }
-
     /// Looks at each copy when it is found on the disk, and at all after holders have left.
     /// `first` is the roster that the server started with.
     pub(super) async fn find_orphans(&self, first: Arc<Roster>) {
         let (directory, restoring) = (&self.node.directory, &self.restoring);
         let mut before: Option<Arc<Roster>> = None;
-        // It cannot tell which copies those were. Labels are read in no order of blocks, so the
-        // first are a fair sample, and one saved column is enough for repair to save its stripe.
-        let has_unseen = self.bookmark.lock().has_unseen_orphans;
-        let mut sample_left = if has_unseen { self.favours_after_a_start() } else { 0 };
+        let earlier = self.earlier_roster.at_start();
         loop {
             // Most such blocks are decoded meanwhile.
             sleep(self.grace()).await;
             let (generation, now) = (directory.generation(), directory.current());
             let is_read = self.keeping.had_copies.get().is_some();
             let found = mem::take(&mut *restoring.found.lock());
-            let sample = &found[..sample_left.min(found.len())];
-            sample_left -= sample.len();
-            restoring.owed.lock().extend(sample.iter().map(|it| (*it, Step::PassOn)));
             let last = before.clone().unwrap_or_else(|| first.clone());
-            if !found.is_empty() {
-                let loss = Loss { admitted: first.clone(), before: None, now: now.clone() };
+            // A holder may have been revoked before the start, or have joined since and left again.
+            let since = (!Arc::ptr_eq(&last, &first)).then_some(&last);
+            for admitted in
+                earlier.iter().chain([&first]).chain(since).filter(|_| !found.is_empty())
+            {
+                let loss = Loss { admitted: admitted.clone(), before: None, now: now.clone() };
                 self.look_at(&Arc::new(loss), found.clone()).await;
-            }
-            if !found.is_empty() && !Arc::ptr_eq(&last, &first) {
-                // A holder may have joined since the start, and left again.
-                let loss = Loss { admitted: last.clone(), before: None, now: now.clone() };
-                self.look_at(&Arc::new(loss), found).await;
             }
             let loss = Arc::new(Loss { admitted: last, before, now: now.clone() });
             let mut from = loss.is_any().then_some(0);
@@ -176,9 +149,7 @@ impl Spares {
                 None => _ = owed.lock().remove(&position),
             };
             stream::iter(copies).for_each_concurrent(RESTORES_AT_ONCE, advance).await;
-            if self.orphans_owed() == Some(0) {
-                self.set_has_unseen_orphans(false);
-            }
+            self.forget_revocations().await;
         }
     }
 

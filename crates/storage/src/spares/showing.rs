@@ -195,11 +195,6 @@ impl Spares {
         once(&self.showing.passed_on, block.address.position(), all.map(drop))
     }
 
-    /// How many of the copies that were on the disk at the start may surely be restored.
-    pub(super) fn favours_after_a_start(&self) -> usize {
-        FAVOURS_MIN + self.store.slots() / FAVOURS_ONE_IN
-    }
-
     pub(super) fn grant_favour(&self, account: Account) -> bool {
         let roster = self.node.directory.current();
         // Nobody knows who gave the copies that were on the disk at the start. Losing a third of

@@ -129,6 +129,31 @@ fn b5404_keepers_that_restart_just_after_a_revocation_restore_its_orphans() {
 }
 
 #[test]
+fn b5404_so_do_keepers_of_many_copies_that_are_resized_too() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { grace: MINUTE, slots: 1200, seed_stripes: 240, ..spec(45) };
+        let cluster = Cluster::start(&world, plan);
+        sleep(2 * MINUTE).await;
+        let lost = public_holders(&cluster, &[addresses(cluster.seed_stripes[0]).next().unwrap()]);
+        let blocks = cluster.seed_stripes.iter().copied().flat_map(addresses);
+        let orphans = Vec::from_iter(blocks.filter(|it| public_holders(&cluster, &[*it]) == lost));
+        orphans.iter().for_each(|it| erase_saved_copies(&cluster, it.stripe));
+        lost.iter().for_each(|it| cluster.server(it).kill());
+        revoke(&cluster, &lost).await;
+        sleep(MINUTE / 4).await;
+        for keeper in Vec::from_iter(working(&cluster)) {
+            keeper.store().set_spare_note(&[]).unwrap();
+            keeper.restart();
+        }
+        sleep(2 * MINUTE).await;
+        let is_saved = |block| working(&cluster).any(|it| it.store().contains(block));
+        assert!(orphans.iter().all(is_saved), "of {}", orphans.len());
+        sleep(3 * MINUTE).await;
+        assert!(working(&cluster).all(|it| it.earlier_roster.lock().is_empty()));
+    });
+}
+
+#[test]
 fn b5005_spare_copies_are_used_after_revocations_have_left_few_holders() {
     crate::in_parallel([false, true], |&is_restarted| {
         World::run(4, async |world| {

@@ -6,6 +6,7 @@ mod churn;
 mod full_size;
 mod last_copies;
 mod lifetime;
+mod open_bugs;
 mod raider;
 mod restarts;
 mod room;

@@ -75,6 +75,26 @@ fn publishes_that_fill_the_fleet_take_only_third_copies() {
 }
 
 #[test]
+fn b3802_a_keeper_that_comes_to_hold_a_block_moves_its_copy_on() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { grace: MINUTE / 6, slots: 400, seed_stripes: 40, ..spec(48) };
+        let cluster = Cluster::start(&world, plan);
+        sleep(MINUTE).await;
+        let (lost, before) = (working(&cluster).next().unwrap(), all_spare_copies(&cluster));
+        lost.kill();
+        cluster.order(shelf_server::steward::Order::Revoke(lost.id())).await;
+        sleep(2 * MINUTE).await;
+        let is_saved = |(position, id): &&(u64, ServerId)| {
+            *id != lost.id() && cluster.server(id).store().contains_at(*position)
+        };
+        let after = all_spare_copies(&cluster);
+        assert!(before.iter().any(|it| is_saved(&it)), "no keeper has come to hold its block");
+        assert_eq!(after.iter().filter(is_saved).count(), 0);
+        assert!(after.len() >= before.iter().filter(|it| it.1 != lost.id()).count());
+    });
+}
+
+#[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn b3802_every_block_has_three_spare_copies_at_first_and_two_once_publishes_stop() {
     World::run(5, async |world| {
