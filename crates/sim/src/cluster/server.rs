@@ -26,7 +26,7 @@ use shelf_server::{
     savings::{ADVANCE, Levels, REPAIR_INCOME_PARTS, SavingsFile},
     spares::EarlierRoster,
 };
-use shelf_store::{Disk, Records, Store, StoreError, StoreKey, disk_bytes_for};
+use shelf_store::{Disk, Records, SpareCopy, Store, StoreError, StoreKey, disk_bytes_for};
 
 use super::ClusterSpec;
 use crate::{
@@ -363,6 +363,12 @@ impl SimServer {
         let store = Store::open(copy, &self.store_key(), [0; 32]).expect("the store opens");
         (0..store.slots() as u32).for_each(|slot| _ = store.recover_spare(slot));
         store
+    }
+
+    /// What the labels of its spare copies say.
+    pub fn spare_copies(&self) -> Vec<SpareCopy> {
+        let store = Store::open(self.disk.clone(), &self.store_key(), [0; 32]).expect("it opens");
+        (0..store.slots() as u32).filter_map(|slot| store.recover_spare(slot)).collect()
     }
 
     /// Shows `visit` every intact block on the disk, with its slot.

@@ -66,12 +66,14 @@ pub struct Bearings {
     pub(super) lead: Lead,
     /// By which its copies end.
     pub(super) steady_date: Duration,
+    /// How far it had come before the ring last changed, if that was just now.
+    pub(super) given_to: Due,
 }
 
 impl Bearings {
-    pub(super) fn new(date: Duration, bookmark: &Bookmark) -> Self {
+    pub(super) fn new(date: Duration, bookmark: &Bookmark, given_to: Due) -> Self {
         let minutes = (date.as_secs() / 60).try_into().unwrap_or(u32::MAX);
-        Self { minutes, lead: bookmark.lead, steady_date: bookmark.steady_date }
+        Self { minutes, lead: bookmark.lead, steady_date: bookmark.steady_date, given_to }
     }
 
     pub(super) fn date(&self) -> Duration {

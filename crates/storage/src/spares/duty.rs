@@ -30,11 +30,11 @@ impl Spares {
 
     /// Whether copies have been due for long, or will be once the fleet has settled.
     pub(super) fn is_behind(&self) -> bool {
-        let (date, bookmark) = (self.date(), self.bookmark.lock());
+        let (date, given_to) = (self.date(), self.all_given_to());
+        let bookmark = self.bookmark.lock();
         // A round that only this holder runs ahead is owed to nobody, and keepers may refuse it.
         let agreed = self.calendar.usual_lead().unwrap_or(bookmark.lead).applied_to(date);
-        let is_late =
-            bookmark.given_to.date() + LAG_USUAL < bookmark.lead.applied_to(date).min(agreed);
+        let is_late = given_to.date() + LAG_USUAL < bookmark.lead.applied_to(date).min(agreed);
         is_late || bookmark.backlog.is_some() || bookmark.is_crossing
     }
 }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shelf_format::{BLOCK_BYTES, CheckedBlock};
 use shelf_net::{
     identity::{Contact, ServerId},
-    placement::{self, HOLDER_HOUSES},
+    placement,
     roster::Member,
     rpc::CallError,
 };
@@ -51,6 +51,8 @@ pub struct Giving {
     queue: Sender<Vec<Due>>,
     /// The positions of those, until they have been given.
     waiting: Mutex<BTreeSet<u64>>,
+    /// The first of the copies that the bookmark has passed, and that are still on their way.
+    pub in_hand: Mutex<Option<Due>>,
 }
 
 impl Giving {
@@ -61,7 +63,16 @@ impl Giving {
         let own = node.limits.spare_copy_budget().unwrap_or(RATE_USUAL);
         let cost_beside_repair = (rate / own.max(1)).max(1) as usize;
         let pace = Mutex::new(TokenBucket::new(rate, Duration::from_secs(1), Instant::now()));
-        (Self { pace, cost_beside_repair, queue, waiting: Mutex::default() }, inbox)
+        (
+            Self {
+                pace,
+                cost_beside_repair,
+                queue,
+                waiting: Mutex::default(),
+                in_hand: Mutex::default(),
+            },
+            inbox,
+        )
     }
 
     /// Whether copies of the new block at `position` have yet to be given.
@@ -177,7 +188,7 @@ impl Spares {
     }
 
     /// A random holder that `suits`, and whose operator has nothing to do with the block at `position`.
-    /// If the fleet has no such operator, it is a server that lacks the block, of any but this one's.
+    /// If no such holder suits, it is a server that lacks the block, of any but this one's.
     pub(super) fn draw_keeper(
         &self,
         position: u64,
@@ -191,7 +202,7 @@ impl Spares {
         let is_stranger = |it: &Member| known.iter().all(|other| other.operator != it.operator);
         let is_apart =
             |it: &Member| !known.contains(&it) && me.is_none_or(|me| me.operator != it.operator);
-        let has_strangers = HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)).any(is_stranger);
+        let has_strangers = roster.holders().any(|it| is_stranger(it) && suits(&it.id()));
         let lots = repeat_with(|| self.lot()).take(LOTS_MAX);
         lots.flat_map(|lot| placement::holders(roster.ring(), lot))
             .filter(|it| if has_strangers { is_stranger(it) } else { is_apart(it) })

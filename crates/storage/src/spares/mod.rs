@@ -13,6 +13,7 @@ mod duty;
 mod givers;
 mod giving;
 mod handing_on;
+mod inheriting;
 mod keeping;
 mod lead;
 mod ledger;
@@ -60,6 +61,7 @@ use self::{
     doubles::Doubles,
     giving::Giving,
     handing_on::Ousted,
+    inheriting::Inheriting,
     keeping::Keeping,
     old_disk::DiskAge,
     reminding::Reminding,
@@ -95,6 +97,7 @@ pub struct Spares {
     /// The holders that have lately said that they were emptied. The roster bounds it.
     emptied: Mutex<BTreeSet<ServerId>>,
     giving: Giving,
+    inheriting: Inheriting,
     keeping: Keeping,
     /// The copies that wait for another keeper.
     ousted: Sender<Ousted>,
@@ -139,11 +142,12 @@ pub fn note_new_block(holder: &Holder, position: u64) {
     }
 }
 
-/// Notes that repair has saved a copy at `holder`. That gives no spare copy.
+/// Notes that repair has saved a copy at `holder`. That gives no spare copy that was not due anyway.
 pub(crate) fn note_repaired_block(holder: &Holder, position: u64) {
     if let Some(spares) = Spares::of(holder) {
         spares.note_arrival(position);
         spares.note_if_double(position);
+        spares.note_late_arrival(position);
     }
 }
 
@@ -184,6 +188,7 @@ impl Spares {
             earlier_roster,
             emptied: Mutex::default(),
             giving,
+            inheriting: Inheriting::default(),
             keeping: Keeping::new(),
             ousted,
             reminding: Reminding::new(),
@@ -200,7 +205,8 @@ impl Spares {
         router.route_unless_busy::<Give, _>(move |peer, call| ready(own.keep(&peer, call)));
         let own = spares.clone();
         router.route::<AskBearings>(move |_, _| {
-            ready(Bearings::new(own.node.host.unix_time(), &own.bookmark.lock()))
+            let given_to = own.given_before_changes();
+            ready(Bearings::new(own.node.host.unix_time(), &own.bookmark.lock(), given_to))
         });
         let own = spares.clone();
         router.route::<Emptied>(move |peer, Emptied| {
@@ -230,6 +236,7 @@ impl Spares {
                 spares.restore_orphans(),
                 spares.hand_on_ousted(ousted_inbox),
                 spares.move_doubles(),
+                spares.watch_turns(),
             );
         });
     }

@@ -66,13 +66,17 @@ impl Spares {
             let bookmark = self.bookmark.lock();
             (bookmark.given_to, bookmark.target(date))
         };
-        if given_to >= target {
+        if given_to >= target && self.inheriting.earliest_owed().is_none() {
             return false;
         }
         // A block that repair brought after the bookmark had passed it would miss its copy.
-        if self.repair.is_busy() || self.watching.has_news_within(self.grace()) {
+        let roster = self.node.directory.current();
+        let is_new = roster.is_growing() && roster.is_new(&self.node.id);
+        if is_new || self.repair.is_busy() || self.watching.has_news_within(self.grace()) {
             sleep(REPAIR_PAUSE.min(self.grace())).await;
-        } else if !self.give_towards(self.taken_up_to(target, date).await).await {
+        } else if !self.give_inherited().await
+            && !self.give_towards(self.taken_up_to(target, date).await).await
+        {
             sleep(self.grace()).await;
         }
         true
@@ -91,7 +95,7 @@ impl Spares {
     }
 
     /// Takes the first copies out of `range`, unless it is empty.
-    fn take_copies(&self, range: &mut Range<Due>) -> Option<Vec<Due>> {
+    pub(super) fn take_copies(&self, range: &mut Range<Due>) -> Option<Vec<Due>> {
         if range.is_empty() {
             return None;
         }
@@ -105,15 +109,23 @@ impl Spares {
         Some(positions.into_iter().map(|position| Due { round, position }).collect())
     }
 
-    async fn give_step(&self, copies: Option<Vec<Due>>) -> bool {
+    pub(super) async fn give_step(&self, copies: Option<Vec<Due>>) -> bool {
         let Some(copies) = copies else { return false };
+        *self.giving.in_hand.lock() = copies.first().copied();
         let copies = self.own_copies(copies).await;
         if !copies.is_empty() {
             self.until_most_keepers_answer().await;
             self.give_all(copies).await;
             self.save_bookmark().await;
         }
+        *self.giving.in_hand.lock() = None;
         true
+    }
+
+    /// Up to where every copy has reached a keeper, but for the backlog.
+    pub(super) fn all_given_to(&self) -> Due {
+        let (given_to, in_hand) = (self.bookmark.lock().given_to, *self.giving.in_hand.lock());
+        in_hand.into_iter().chain(self.inheriting.earliest_owed()).fold(given_to, Due::min)
     }
 
     /// Call it only between steps, so that a restart skips no copy.

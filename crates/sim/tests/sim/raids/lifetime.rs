@@ -75,6 +75,17 @@ fn b5007_a_fleet_of_three_operators_has_spare_copies() {
     });
 }
 
+/// The one operator that lacks a block often has no holder in one of its thirds.
+#[test]
+fn b5532_so_has_a_fleet_of_four() {
+    World::run(14, async |world| {
+        let plan = ClusterSpec { operators: Some([2, 2]), seed_stripes: 30, ..quick(48) };
+        let cluster = Cluster::start(&world, ClusterSpec { slots: 400, ..plan });
+        until_nothing_is_owed(&cluster).await;
+        assert_eq!(blocks_short_of(&cluster, &cluster.seed_stripes, 3), 0);
+    });
+}
+
 #[test]
 fn b5008_a_loss_brings_a_fresh_copy_of_every_block_after_any_outages() {
     World::run(4, async |world| {
@@ -98,6 +109,62 @@ fn b5008_a_loss_brings_a_fresh_copy_of_every_block_after_any_outages() {
             let (given, blocks) = (gifts(&cluster) - before, cluster.seed_stripes.len() * COLUMNS);
             assert!(given >= blocks, "{given} of {blocks}, revoked {is_revoked}");
         }
+    });
+}
+
+/// Half of the holders are slow, so they are in the middle of the round when the others have ended it.
+#[test]
+fn b5007_no_block_misses_the_round_after_a_loss_when_holders_join_or_return_during_it() {
+    crate::in_parallel([false, true], |&do_they_return| {
+        World::run(12, async |world| {
+            let plan = ClusterSpec { newcomers: 6, seed_stripes: 30, ..quick(60) };
+            let cluster = Cluster::start(&world, plan);
+            sleep(MINUTE).await;
+            let holders = Vec::from_iter(working(&cluster).take(40));
+            let (absent, others) = holders.split_at(4);
+            let blocks = cluster.seed_stripes.iter().copied().flat_map(addresses);
+            for slow in others.iter().step_by(2) {
+                slow.limits.lock().bandwidth = Some(200_000);
+                slow.restart();
+            }
+            sleep(MINUTE).await;
+            absent.iter().for_each(|it| it.machine.pause());
+            while others[0].metric("spare_given_blocks") == 0.0 {
+                assert!(world.elapsed() < 30 * MINUTE);
+                sleep(MOMENT / 3).await;
+            }
+            match do_they_return {
+                true => absent.iter().for_each(|it| it.machine.resume()),
+                false => admit(&cluster, &cluster.servers[plan.servers..]).await,
+            }
+            until_nothing_is_owed(&cluster).await;
+            let copies = working(&cluster).flat_map(SimServer::spare_copies);
+            let is_ahead = |it: &shelf_store::SpareCopy| {
+                it.round > Some(now(&cluster).last_for(it.position).round)
+            };
+            let renewed = BTreeSet::from_iter(copies.filter(is_ahead).map(|it| it.position));
+            assert_eq!(renewed.len(), blocks.count(), "they return: {do_they_return}");
+        })
+    });
+}
+
+#[test]
+fn b5531_a_holder_owes_the_copies_that_are_still_on_their_way() {
+    World::run(13, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { seed_stripes: 30, ..quick(60) });
+        sleep(MINUTE).await;
+        let giver = working(&cluster).max_by_key(|it| it.store().len()).unwrap();
+        giver.limits.lock().bandwidth = Some(200_000);
+        let date = giver.machine.host().unix_time();
+        giver.store().set_spare_note(&note_of(date - ROUND * 9 / 10)).unwrap();
+        giver.restart();
+        while giver.with(|it| it.spare_duty()) != Some(SpareDuty::Done) {
+            assert!(world.elapsed() < 10 * MINUTE);
+            sleep(MOMENT / 3).await;
+        }
+        let given = giver.metric("spare_given_blocks");
+        sleep(2 * MINUTE).await;
+        assert!(given > 0.0 && giver.metric("spare_given_blocks") == given);
     });
 }
 

@@ -8,9 +8,7 @@ use super::*;
 fn rounds_of(cluster: &Cluster, position: u64) -> Vec<u32> {
     let mut rounds = Vec::new();
     for keeper in working(cluster).filter(|it| it.store().has_spare(position)) {
-        let store = shelf_store::Store::open(keeper.disk.clone(), &keeper.store_key(), [0; 32]);
-        let store = store.unwrap();
-        let copies = (0..store.slots() as u32).filter_map(|it| store.recover_spare(it));
+        let copies = keeper.spare_copies().into_iter();
         rounds.extend(copies.filter(|it| it.position == position).filter_map(|it| it.round));
     }
     rounds.sort_unstable();
