@@ -1,6 +1,6 @@
 # B3160 to B3162: spare copies that are left short, or found late (B3162 is fixed)
 
-**Found by** their author, a model, by reading and by the full-size test. The first two came with [the timetable](../spare-copies-by-timetable.md), and have no test.
+**Found by** their author, a model, by reading and by the full-size test. The first two came with [the timetable](../spare-copies-by-timetable.md), and what is left of them is in `raids::open_bugs`.
 
 - **B3160.** Only a block's first save gives its copies, from a queue in memory. A holder that restarts after the upload and before the gift leaves that copy out until its next turn, up to 27 days later. If all three do, the block has none for up to nine days.
   Restarts after the queue has drained, at 50 Mbit/s for each holder, change nothing.

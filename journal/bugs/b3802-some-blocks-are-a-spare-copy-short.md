@@ -60,8 +60,8 @@ The last four blocks, in both columns, had two keepers, of which one was also su
 ## Left
 
 - Among over 300 holders, 3/*n* of the blocks have two copies in place of three, and 1/*n* have one in place of two. For 2,000 that is 0.15% and 0.05%.
-- While a keeper also holds the block as a fallback, its spare copy adds nothing. Not tried: a keeper turns down a block that it has saved, and hands on its copy of one that it saves later.
+- A keeper that comes to hold its block hands the copy on (`spares/doubles.rs`): at once if it is rightful, and after an hour if it only stands in. Until then the copy adds nothing. Turning such a block down was tried, and removed: a holder then answers an offer unlike the others, which `secrecy::while_a_public_holder_serves_…` forbids.
 - "Half of the slots" goes by each keeper's own disk. One that is fuller turns a third copy down, or a new block would have more than an old one (R2).
 - A copy that waits to be handed on is lost in a restart, or if 256 wait already.
 
-**Tests.** `raids::room::b3802_…` is the simulator's column, and leaves 38 blocks short if nothing is handed on. `b1804_…` now allows no short block, and had 9 before.
+**Tests.** `raids::room::b3802_…` is the simulator's column, and leaves 38 blocks short if nothing is handed on. `b1804_…` now allows no short block, and had 9 before. `room::b3802_a_keeper_that_…` leaves 4 copies beside their blocks without the move, and `open_bugs::known_bug_b3802_…` shows the first point above.

@@ -12,6 +12,24 @@ On real servers, 20 holders grew to 40. Of 480 blocks, 79 had under two copies u
 
 **Cost.** For 27 days after the crossing, blocks have up to six copies where there is room, and new blocks are given as many. With three operators, two of them know a keeper each of their own blocks, as their own server.
 
-**Left.** Until the fleet settles, blocks are short as before, and holders say that they are still giving. Holders that join during an upgrade from 0.7, or during the round after a loss, can still leave gaps of the first kind.
+**Left.** Until the fleet settles, blocks are short as before, and holders say that they are still giving.
 
-**Tests.** `raids::lifetime::b5007_…` (three).
+## When the ring changes during the round after a loss
+
+[The simulated year](../a-simulated-year.md) showed that this is the usual case: the lost holders are replaced, or come back. Each giver runs ahead at its own pace, so a block's turn passed from one that had yet to reach it to one that had gone by.
+With half of the holders slow, 32 of 720 blocks missed the round when others joined, and 26 when the absent returned. The gap showed only weeks later, when the date had caught up.
+
+| Option | Verdict |
+|---|---|
+| Run another round ahead after each change | A fleet of volunteers always changes |
+| The former giver keeps its turn until the round ends | It may have erased the block by then |
+| The new giver gives all rounds ahead again | Each join would add copies to old blocks only (R2) |
+| **The new giver asks the former one how far it had come** | Chosen (`spares/inheriting.rs`). The others were only reasoned about |
+
+It also goes back for a block that repair brings late, and a newcomer runs ahead only once it has settled. Now none of the 720 misses the round.
+
+**Cost.** While it is ahead, a holder makes one small call to each former giver at a change of the ring. A former giver that lies can have it give the rounds ahead again, for the blocks whose turn has just passed between them.
+
+**Left.** What is owed for this is in memory, for 65,536 stretches of the ring, so a restart drops it. A former giver that is gone cannot be asked. A change during an upgrade from 0.7, or while a giver is behind the date, can still leave gaps.
+
+**Tests.** `raids::lifetime::b5007_…` (four).

@@ -8,4 +8,4 @@
 
 **Left.** Such a holder is still out of step, so the next loss can bring no fresh copy of the blocks whose turn is its own.
 
-**Test.** `raids::lifetime::b5400_…`, for the false debt. The double count has no test.
+**Test.** `raids::lifetime::b5400_…`, for the false debt. The double count has no test. `open_bugs::known_bug_b5400_…` shows what is left.
