@@ -48,11 +48,12 @@ struct Visit {
     lane: Option<Lane>,
     /// The guard's loan for its link.
     loan: Option<(usize, Grant)>,
-    /// Its ushers, each with a middle.
+    /// Its ushers, each with a middle, and then each with another's.
     paths: Vec<(usize, usize)>,
     legs: Option<Grants>,
     was_lowered: bool,
     was_refused: bool,
+    was_ended: bool,
     was_shut_out: bool,
     was_on_pocket: bool,
     /// What its links could have brought.
@@ -71,6 +72,8 @@ pub struct Tally {
     pub whole: u64,
     /// Those who at some mark had no running visit, no link at all, or only `pocket`.
     pub refused: u64,
+    /// Those of the first whose guard had ended it. The others lacked room further on.
+    ended: u64,
     shut_out: u64,
     on_pocket: u64,
     /// Those who could not have fetched the report in their ten minutes.
@@ -92,10 +95,13 @@ impl Client {
             age: 1,
             lane: Some(Lane::Sprint),
             loan: None,
-            paths: ushers.into_iter().zip(middles).collect(),
+            paths: (0..2)
+                .flat_map(|round| ushers.iter().copied().cycle().skip(round).zip(middles.clone()))
+                .collect(),
             legs: None,
             was_lowered: false,
             was_refused: false,
+            was_ended: false,
             was_shut_out: false,
             was_on_pocket: false,
             bytes: 0,
@@ -116,6 +122,11 @@ impl Client {
             !it.grants.hold(fleet) || it.lane != self.own_lane && mark >= it.since + RETRY_MARKS
         };
         let old_guard = self.link.take_if(is_over).map(|it| it.guard);
+        if let Some(visit) = self.visit.as_mut().filter(|it| it.age == 1) {
+            // Its first link is dialled beside the steady one, before that can be refused.
+            let first = self.guards.iter().find(|it| fleet.servers[**it].is_up());
+            first.into_iter().for_each(|it| visit.borrow(*it, mark, fleet));
+        }
         if self.link.is_none() {
             self.link = self.connect(old_guard, mark, fleet, rng);
             self.was_admitted |= self.has_own_lane();
@@ -135,6 +146,7 @@ impl Client {
         tally.all += 1;
         tally.whole += u64::from(!visit.was_lowered);
         tally.refused += u64::from(visit.was_refused);
+        tally.ended += u64::from(visit.was_ended);
         tally.shut_out += u64::from(visit.was_shut_out);
         tally.on_pocket += u64::from(visit.was_on_pocket);
         tally.starved += u64::from(visit.bytes < REPORT_BYTES);
@@ -209,23 +221,10 @@ impl Visit {
         }
         due.into_iter().for_each(|it| self.lower_to(it));
 
-        if let (None, Some(guard), Some(asked)) = (&self.loan, guard, self.lane) {
-            let server = &fleet.servers[guard];
-            let began = (mark + 1).saturating_sub(self.age.into());
-            if let Some((lane, loan)) =
-                server.books.lend_to(&server.node, self.source, asked, began)
-            {
-                (self.lane, self.loan) = (Some(lane), Some((guard, loan)));
-            } else {
-                self.lane = None;
-            }
-        }
-        while let (Some(_), None, Some(lane)) = (&self.loan, &self.legs, self.lane) {
+        guard.into_iter().for_each(|it| self.borrow(it, mark, fleet));
+        // Refusals further on never change its step (R8).
+        if let (Some(_), None, Some(lane)) = (&self.loan, &self.legs, self.lane) {
             self.legs = self.paths.iter().find_map(|path| legs_on(*path, lane, fleet, rng));
-            match lane.lower() {
-                Some(lower) if self.legs.is_none() => self.lower_to(lower),
-                _ => break,
-            }
         }
 
         let running = self.lane.filter(|_| self.legs.is_some());
@@ -233,9 +232,21 @@ impl Visit {
         self.was_refused |= running.is_none();
         self.was_shut_out |= link.is_none();
         self.was_on_pocket |= link.is_some_and(|it| it.lane == Lane::Pocket);
-        let lanes = running.into_iter().chain(link.map(|it| it.lane));
-        self.bytes += lanes.map(Lane::down_rate).max().unwrap_or(0) * MARK.as_secs();
+        self.was_ended |= self.loan.is_none();
+        // Only on the last step do fetches use the steady circuits too.
+        let steady = link.filter(|_| running.is_none_or(|it| it.lower().is_none()));
+        let lanes = running.into_iter().chain(steady.map(|it| it.lane));
+        self.bytes += lanes.map(Lane::down_rate).sum::<u64>() * MARK.as_secs();
         self.age += 1;
+    }
+
+    /// Asks `guard` for a link, if it lacks one and has not ended.
+    fn borrow(&mut self, guard: usize, mark: u64, fleet: &Fleet) {
+        let (None, Some(asked)) = (&self.loan, self.lane) else { return };
+        let server = &fleet.servers[guard];
+        let began = (mark + 1).saturating_sub(self.age.into());
+        let lent = server.books.lend_to(&server.node, self.source, asked, began);
+        (self.lane, self.loan) = lent.map(|(lane, loan)| (lane, (guard, loan))).unzip();
     }
 
     fn lower_to(&mut self, lane: Lane) {
@@ -282,12 +293,13 @@ impl Grants {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let all = self.all.max(1);
-        let [whole, refused, shut_out, on_pocket, starved] =
-            [self.whole, self.refused, self.shut_out, self.on_pocket, self.starved]
+        let [whole, refused, ended, shut_out, on_pocket, starved] =
+            [self.whole, self.refused, self.ended, self.shut_out, self.on_pocket, self.starved]
                 .map(|it| 100.0 * it as f64 / all as f64);
         write!(
             f,
-            "{} visitors: {whole:.1}% had the whole timetable, {refused:.2}% lost their visit, \
+            "{} visitors: {whole:.1}% had the whole timetable, {refused:.2}% lost their visit \
+             ({ended:.2}% at the guard), \
              {shut_out:.2}% had no link at some mark, {on_pocket:.2}% fell to pocket, and \
              {starved:.2}% could not fetch 20 MB. The mean could fetch {} MB",
             self.all,

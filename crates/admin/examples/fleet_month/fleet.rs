@@ -18,7 +18,7 @@ use shelf_net::{
     identity::{Contact, Identity, ServerId},
     roster::{self, House, Member, Network, POINTS_USUAL, Roster},
 };
-use shelf_server::{Node, holder::PUBLISH_FILL_PERCENT, repair::block_bytes_max};
+use shelf_server::{Node, holder::PUBLISH_FILL_PERCENT, repair::block_bytes_max, savings::Levels};
 
 use crate::{Args, server::Server};
 
@@ -77,7 +77,9 @@ impl Fleet {
         {
             let node =
                 Node::new(host.clone(), identity.into(), directory.clone(), settings.limits());
-            let mut server = Server::new(member, node, settings.bandwidth.expect("all have one"));
+            let bandwidth = settings.bandwidth.expect("all have one");
+            let saved = Levels { repair: args.savings, links: args.savings };
+            let mut server = Server::new(member, node, bandwidth, saved);
             if member.house != House::Guard {
                 let points = u64::from(roster.ring().tenth().points_of(&member));
                 server.block_bytes =

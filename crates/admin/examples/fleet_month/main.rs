@@ -1,7 +1,7 @@
 //! A month of a fleet of real volunteers, in steps of one mark: `cargo run --release --example fleet_month`.
 //!
 //! **Real code:** plans' rates (`Settings`), the choice of houses (`Houses`), the roster and its
-//! neighbours, the purses and their saved levels, every grant, loan and step down (`Bandwidth`),
+//! neighbours, the purses and their saved levels, the count of packets (`Quota`), every grant, loan and step down (`Bandwidth`),
 //! the timetable, and placement.
 //!
 //! **Modelled:** clients (`clients.rs`), churn and repair (`churn.rs`), and calls, which always send
@@ -10,6 +10,7 @@
 mod churn;
 mod clients;
 mod fleet;
+mod packets;
 mod server;
 
 use std::{fmt, time::Duration};
@@ -17,6 +18,7 @@ use std::{fmt, time::Duration};
 use clap::Parser;
 use rand::Rng;
 use shelf_net::{lane::Lane, roster::House, visit::MARK};
+use shelf_server::savings::STEPS;
 use shelf_sim::World;
 
 use self::{
@@ -48,6 +50,9 @@ struct Args {
     /// The share of the servers that have no plan
     #[arg(long, default_value_t = 20)]
     unmetered_percent: usize,
+    /// How full the purses are at the start, in 64ths
+    #[arg(long, default_value_t = STEPS)]
+    savings: u8,
     /// The hour in which a raid takes a tenth of the servers
     #[arg(long, default_value_t = 10 * 24)]
     raid_hour: u64,
@@ -69,6 +74,8 @@ struct Outcome {
     steady_share: f64,
     /// The most that any server used of its plan. A short run is allowed full savings and its share of the rest.
     plan_share_max: f64,
+    /// How often a count of packets has ended a server's links.
+    cut_offs: u64,
     /// By house, the mean share of the steady lane budget that was booked.
     booked_shares: [f64; 3],
     repair: churn::Outcome,
@@ -124,6 +131,7 @@ fn run(args: &Args) -> Outcome {
             rush,
             steady_share: steady_marks as f64 / (steady.len() as u64 * marks) as f64,
             plan_share_max: plan_shares.fold(0.0, f64::max),
+            cut_offs: fleet.servers.iter().map(|it| it.cut_offs).sum(),
             booked_shares: House::ALL.map(|house| fleet.booked_share(house, time)),
             repair: churn.outcome,
         }
@@ -148,7 +156,11 @@ impl fmt::Display for Outcome {
             f,
             "booked    guards {guards:.0}%, middles {middles:.0}%, couriers {couriers:.0}%"
         )?;
-        writeln!(f, "plans     the fullest was {:.2}% used", 100.0 * self.plan_share_max)?;
+        let (fullest, cut_offs) = (100.0 * self.plan_share_max, self.cut_offs);
+        writeln!(
+            f,
+            "plans     the fullest was {fullest:.2}% used, and they ended links {cut_offs} times"
+        )?;
         writeln!(f, "repair    {}", self.repair)?;
         writeln!(f, "always on {:.2}% of the time on their own lane", 100.0 * self.steady_share)?;
         writeln!(f, "ordinary  {}\nrush      {}", self.ordinary, self.rush)

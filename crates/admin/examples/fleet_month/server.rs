@@ -1,4 +1,4 @@
-//! One volunteer's server: its real books and purses, settled once a mark.
+//! One volunteer's server: its real books, purses and count of packets, settled once a mark.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,14 +7,12 @@ use shelf_net::{lane::Lane, roster::Member, visit::MARK};
 use shelf_runtime::Quota;
 use shelf_server::{
     Node,
+    plan::with_headers,
     relay::{Bandwidth, Grant, Priority},
-    savings::{ADVANCE, Levels, PURSE_TIME, Purses, STEPS},
+    savings::{ADVANCE, Levels, PURSE_TIME, Purses},
 };
 
-use crate::MARKS_AN_HOUR;
-
-/// Packets' headers are taken to add a quarter, which is the most that a server allows for.
-const WITH_HEADERS: f64 = 1.25;
+use crate::{MARKS_AN_HOUR, packets::Packets};
 
 pub struct Server {
     pub member: Member,
@@ -24,9 +22,13 @@ pub struct Server {
     pub block_bytes: u64,
     /// The mark on which it starts again, while it is down.
     down_until: Option<u64>,
-    /// The bytes that it may send and receive in a month.
-    plan: Option<u64>,
+    was_killed: bool,
+    bandwidth: volunteer::Bandwidth,
     purses: Purses,
+    /// `None` with no plan.
+    packets: Option<Packets>,
+    /// The marks on which that has ended its links.
+    pub cut_offs: u64,
     disk: Levels,
     /// What it has sent for lanes, and for calls.
     pub lane_bytes: u64,
@@ -34,21 +36,25 @@ pub struct Server {
 }
 
 impl Server {
-    /// A server that has been running for some weeks, so its purses are full.
-    pub fn new(member: Member, node: Arc<Node>, bandwidth: volunteer::Bandwidth) -> Self {
-        let disk = Levels { repair: STEPS, links: STEPS };
-        let plan = match bandwidth {
-            volunteer::Bandwidth::Monthly(bytes) => Some(bytes),
-            _ => None,
-        };
+    /// A server that starts with these savings on its `disk`.
+    pub fn new(
+        member: Member,
+        node: Arc<Node>,
+        bandwidth: volunteer::Bandwidth,
+        disk: Levels,
+    ) -> Self {
+        let purses = Purses::new(node.limits, disk);
         Self {
             member,
             books: Bandwidth::new(&node),
-            purses: Purses::new(node.limits, disk),
+            packets: bandwidth.quota(&node.limits).map(|it| Packets::new(it, &purses)),
+            cut_offs: 0,
+            purses,
             node,
             block_bytes: 0,
             down_until: None,
-            plan,
+            was_killed: false,
+            bandwidth,
             disk,
             lane_bytes: 0,
             call_bytes: 0,
@@ -63,10 +69,10 @@ impl Server {
         self.is_up().then(|| self.books.grant(&self.node, lane, rate, priority))?
     }
 
-    /// Only what the disk says is left of its savings.
+    /// It will start again with only the savings that its disk has.
     pub fn kill(&mut self, until: u64) {
         self.down_until = self.down_until.max(Some(until));
-        self.purses = Purses::new(self.node.limits, self.disk);
+        self.was_killed = true;
     }
 
     /// A volunteer with the same line and disk takes its place then, with no savings.
@@ -80,11 +86,20 @@ impl Server {
         if self.down_until.is_some_and(|until| mark < until) {
             return;
         }
-        let has_started = self.down_until.take().is_some();
-        self.lane_bytes += self.node.lane_rates.total() * MARK.as_secs();
-        if let Some(savings) = &self.node.savings {
-            // That empties the purse of calls.
-            let call_bytes = savings.allowance().calls * ADVANCE.as_secs();
+        self.down_until = None;
+        let has_started = std::mem::take(&mut self.was_killed);
+        if has_started {
+            self.purses = Purses::new(self.node.limits, self.disk);
+            let quota = self.bandwidth.quota(&self.node.limits);
+            self.packets = quota.map(|it| Packets::new(it, &self.purses));
+        }
+        let lane_bytes = self.node.lane_rates.total() * MARK.as_secs();
+        self.lane_bytes += lane_bytes;
+        if let (Some(savings), Some(packets)) = (&self.node.savings, &mut self.packets) {
+            // That empties the purse of calls, as far as the port goes.
+            let wanted = savings.allowance().calls * ADVANCE.as_secs();
+            let most = self.member.peak_rate() * MARK.as_secs();
+            let call_bytes = if packets.may_call() { wanted.min(most) } else { 0 };
             self.call_bytes += call_bytes;
             self.books.keep_within_plan(&self.node);
             savings.settle(&self.node, &mut self.purses, MARK, call_bytes);
@@ -93,6 +108,11 @@ impl Server {
                 self.disk = levels;
                 self.purses.end_save(levels);
             }
+            packets.follow(&self.purses);
+            if !packets.charge(lane_bytes, call_bytes) {
+                self.cut_offs += 1;
+                self.down_until = Some(mark + 1);
+            }
             self.books.keep_within_plan(&self.node);
         }
         self.books.plan_mark(&self.node);
@@ -100,8 +120,8 @@ impl Server {
 
     /// How much of its plan it has used in `time`, if it has received as much as it has sent.
     pub fn plan_share(&self, time: Duration) -> f64 {
-        let Some(plan) = self.plan else { return 0.0 };
-        let on_the_bill = |sent: u64| 2.0 * WITH_HEADERS * sent as f64;
+        let volunteer::Bandwidth::Monthly(plan) = self.bandwidth else { return 0.0 };
+        let on_the_bill = |sent: u64| with_headers(2 * sent as i64) as f64;
         let savings = on_the_bill(2 * self.member.bandwidth * PURSE_TIME.as_secs());
         let earned = (plan as f64 - savings) * time.div_duration_f64(Quota::MONTH);
         on_the_bill(self.lane_bytes + self.call_bytes) / (savings + earned)

@@ -53,7 +53,7 @@ impl Bandwidth {
     }
 
     /// What bounds the packets of a server with these `limits`.
-    pub(super) fn quota(self, limits: &Limits) -> Option<Quota> {
+    pub fn quota(self, limits: &Limits) -> Option<Quota> {
         let monthly = self.monthly_bytes()?;
         if limits.port.is_none() {
             return Some(Quota::monthly(monthly));
