@@ -45,4 +45,4 @@ In the simulator, eight servers of 1 TB were offered 260 `pocket` readers. Guard
 - Links burst only once their purse holds over two seconds of the port: about 20 minutes after a first start on 2 TB and 1 Gbit/s.
 - A neighbour that still runs 0.8 pads regardless, and the server sheds clients to pay for it.
 - A server does not single out the neighbour that sends too much.
-- `fleet_month` sends no packet, so it has neither this overhead nor the count of packets.
+- `fleet_month` sends no packet, so it lacks this overhead.

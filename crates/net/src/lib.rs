@@ -15,6 +15,7 @@ pub mod permit;
 pub mod proposals;
 pub mod roster;
 pub mod rpc;
+pub mod rush;
 pub mod tls;
 pub mod token;
 pub mod trace;

@@ -9,6 +9,7 @@ use rand::{Rng, rngs::StdRng};
 use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
     roster::House,
+    rush::USUAL_GUARDS,
     source::Source,
     visit::{self, MARK},
 };
@@ -83,13 +84,13 @@ pub struct Tally {
 
 impl Client {
     pub fn steady(own_lane: Lane, fleet: &Fleet, rng: &mut StdRng) -> Self {
-        let guards = fleet.draw(House::Guard, GUARDS, rng);
+        let guards = fleet.draw(House::Guard, USUAL_GUARDS, GUARDS, rng);
         Self { own_lane, guards, link: None, was_admitted: false, visit: None }
     }
 
     pub fn visitor(fleet: &Fleet, rng: &mut StdRng) -> Self {
-        let [ushers, middles] =
-            [House::Guard, House::Middle].map(|it| fleet.draw(it, MIDDLES_PER_VISIT, rng));
+        let [ushers, middles] = [House::Guard, House::Middle]
+            .map(|it| fleet.draw_for_visit(it, MIDDLES_PER_VISIT, rng));
         let visit = Visit {
             source: IpAddr::from(rng.random::<[u8; 4]>()).into(),
             age: 1,
@@ -188,7 +189,7 @@ fn steady_grants(
     let up = CIRCUITS_PER_LINK as u64 * lane.relay_rate(Direction::Up);
     grants.add(&[guard], lane, up, fleet)?;
     let mut middles = match lane {
-        Lane::Field => fleet.draw(House::Middle, PATHS, rng),
+        Lane::Field => fleet.draw(House::Middle, PATHS, PATHS, rng),
         _ => fleet.draw_behind(guard, PATHS, rng),
     };
     for _ in 0..CIRCUITS_PER_LINK {
@@ -270,7 +271,7 @@ fn legs_on(
     for _ in 0..CIRCUITS_PER_LINK {
         grants.add(&[usher], lane, down + up, fleet)?;
         grants.add(&[middle], lane, lane.middle_rate(), fleet)?;
-        grants.add(&fleet.draw(House::Courier, PATHS, rng), lane, down, fleet)?;
+        grants.add(&fleet.draw_for_visit(House::Courier, PATHS, rng), lane, down, fleet)?;
     }
     Some(grants)
 }
@@ -301,8 +302,9 @@ impl fmt::Display for Tally {
             "{} visitors: {whole:.1}% had the whole timetable, {refused:.2}% lost their visit \
              ({ended:.2}% at the guard), \
              {shut_out:.2}% had no link at some mark, {on_pocket:.2}% fell to pocket, and \
-             {starved:.2}% could not fetch 20 MB. The mean could fetch {} MB",
+             {starved:.2}% ({}) could not fetch 20 MB. The mean could fetch {} MB",
             self.all,
+            self.starved,
             self.bytes / all / 1_000_000
         )
     }

@@ -17,6 +17,7 @@ use shelf_net::{
     host::Host,
     identity::{Contact, Identity, ServerId},
     roster::{self, House, Member, Network, POINTS_USUAL, Roster},
+    rush,
 };
 use shelf_server::{Node, holder::PUBLISH_FILL_PERCENT, repair::block_bytes_max, savings::Levels};
 
@@ -90,21 +91,28 @@ impl Fleet {
         }
 
         let places = BTreeMap::from_iter(servers.iter().map(|it| it.member.id()).zip(0..));
-        let lottery = |members: &[Member]| Lottery::new(members, &places, args.spill_by_port);
+        let lottery = |members: &[Member]| Lottery::new(members, &places);
         let houses = House::ALL.map(|it| lottery(roster.house(it)).expect("no house is empty"));
         let neighbours =
             servers.iter().map(|it| lottery(&roster.neighbours(&it.member.id()))).collect();
         Self { roster, servers, houses, neighbours, disk_bytes }
     }
 
-    /// A client's first `count` choices in a house.
-    pub fn draw(&self, house: House, count: usize, rng: &mut StdRng) -> Vec<usize> {
-        self.houses[house.index()].draw(count, rng)
+    /// A client's first `count` choices in a house. Only the `usual` ones follow the steady rates.
+    pub fn draw(&self, house: House, usual: usize, count: usize, rng: &mut StdRng) -> Vec<usize> {
+        self.houses[house.index()].draw(usual, count, rng)
     }
 
-    /// The same among the servers that `from` relays to.
+    /// A visit's choices in a house. One that has left is never the first, unless most have.
+    pub fn draw_for_visit(&self, house: House, count: usize, rng: &mut StdRng) -> Vec<usize> {
+        let mut draws = std::iter::repeat_with(|| self.draw(house, 1, count, rng));
+        let listed = draws.by_ref().take(8).find(|it| !self.servers[it[0]].has_left());
+        listed.or_else(|| draws.next()).expect("the draws never end")
+    }
+
+    /// A client's choices among the servers that `from` relays to, all by their steady rates.
     pub fn draw_behind(&self, from: usize, count: usize, rng: &mut StdRng) -> Vec<usize> {
-        self.neighbours[from].as_ref().map_or(Vec::new(), |it| it.draw(count, rng))
+        self.neighbours[from].as_ref().map_or(Vec::new(), |it| it.draw(count, count, rng))
     }
 
     pub fn any_server(&self, rng: &mut StdRng) -> usize {
@@ -130,29 +138,40 @@ impl fmt::Display for Fleet {
 
 impl Lottery {
     /// No operator has two servers, so the cap on an operator's weight would not bind at full size.
-    fn new(members: &[Member], places: &BTreeMap<ServerId, usize>, spills: bool) -> Option<Self> {
-        let later = |it: &Member| if spills { it.peak_rate() } else { it.bandwidth };
+    fn new(members: &[Member], places: &BTreeMap<ServerId, usize>) -> Option<Self> {
         Some(Self {
             servers: members.iter().map(|it| places[&it.id()]).collect(),
             first: WeightedIndex::new(members.iter().map(|it| it.bandwidth)).ok()?,
-            later: WeightedIndex::new(members.iter().map(later)).ok()?,
+            later: WeightedIndex::new(members.iter().map(rush::weight)).ok()?,
         })
     }
 
-    fn draw(&self, count: usize, rng: &mut StdRng) -> Vec<usize> {
-        let mut drawn = vec![self.servers[self.first.sample(rng)]];
+    fn draw(&self, usual: usize, count: usize, rng: &mut StdRng) -> Vec<usize> {
+        let mut drawn = Vec::new();
+        self.fill(&mut drawn, usual, &self.first, rng);
+        self.fill(&mut drawn, count, &self.later, rng);
+        drawn
+    }
+
+    /// Adds to `drawn` until it has `count` servers, or all.
+    fn fill(
+        &self,
+        drawn: &mut Vec<usize>,
+        count: usize,
+        all: &WeightedIndex<u64>,
+        rng: &mut StdRng,
+    ) {
         let mut weights = None;
         while drawn.len() < count.min(self.servers.len()) {
-            let at = weights.as_ref().unwrap_or(&self.later).sample(rng);
+            let at = weights.as_ref().unwrap_or(all).sample(rng);
             if !drawn.contains(&self.servers[at]) {
                 drawn.push(self.servers[at]);
             } else if self.servers.len() <= roster::NEIGHBOURS {
                 // Among a few, the same large one would come up again and again.
-                let weights = weights.get_or_insert_with(|| self.later.clone());
+                let weights = weights.get_or_insert_with(|| all.clone());
                 weights.update_weights(&[(at, &0)]).expect("some are not drawn yet");
             }
         }
-        drawn
     }
 }
 

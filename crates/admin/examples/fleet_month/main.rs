@@ -56,11 +56,6 @@ struct Args {
     /// The hour in which a raid takes a tenth of the servers
     #[arg(long, default_value_t = 10 * 24)]
     raid_hour: u64,
-    // Off, since no client does so. Of a rush, 92% then lose their visit, and not 95%.
-    // Turn it on to weigh that design (journal/a-month-of-volunteers.md).
-    /// Draw every relay after the first choice by its port, and not by its steady rate
-    #[arg(long)]
-    spill_by_port: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -183,6 +178,7 @@ mod tests {
             run_with("--servers 15 --unmetered-percent 0 --visits 0 --rush 0 --hours 360");
         // They get only what is earned. The purses' savings, which are 23% of the share, stay.
         assert!((0.74..=0.77).contains(&outcome.plan_share_max));
+        assert_eq!(outcome.cut_offs, 0);
     }
 
     #[test]
@@ -192,6 +188,13 @@ mod tests {
         assert!(ordinary.all > 3000 && ordinary.whole * 2 < ordinary.all);
         assert!(repair.blocks_moved > 0 && repair.marks_max > 0);
         assert_eq!(repair.stripes_lost, 0);
+    }
+
+    #[test]
+    fn b5025_most_of_a_weekly_rush_keep_their_visit_and_all_can_fetch_the_report() {
+        let Outcome { rush, cut_offs, .. } = run_with("--servers 300 --hours 1");
+        assert!(rush.all > 19_000 && rush.refused * 2 < rush.all);
+        assert_eq!((rush.starved, cut_offs), (0, 0));
     }
 
     #[test]

@@ -23,6 +23,7 @@ pub struct Server {
     /// The mark on which it starts again, while it is down.
     down_until: Option<u64>,
     was_killed: bool,
+    is_vacant: bool,
     bandwidth: volunteer::Bandwidth,
     purses: Purses,
     /// `None` with no plan.
@@ -54,6 +55,7 @@ impl Server {
             block_bytes: 0,
             down_until: None,
             was_killed: false,
+            is_vacant: false,
             bandwidth,
             disk,
             lane_bytes: 0,
@@ -63,6 +65,11 @@ impl Server {
 
     pub fn is_up(&self) -> bool {
         self.down_until.is_none()
+    }
+
+    /// Whether it has left, and nobody has its place yet. The roster would list it as silent.
+    pub fn has_left(&self) -> bool {
+        self.is_vacant
     }
 
     pub fn grant(&self, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
@@ -77,7 +84,7 @@ impl Server {
 
     /// A volunteer with the same line and disk takes its place then, with no savings.
     pub fn leave(&mut self, until: u64) {
-        self.disk = Levels::default();
+        (self.disk, self.is_vacant) = (Levels::default(), true);
         self.kill(until);
     }
 
@@ -86,7 +93,7 @@ impl Server {
         if self.down_until.is_some_and(|until| mark < until) {
             return;
         }
-        self.down_until = None;
+        (self.down_until, self.is_vacant) = (None, false);
         let has_started = std::mem::take(&mut self.was_killed);
         if has_started {
             self.purses = Purses::new(self.node.limits, self.disk);

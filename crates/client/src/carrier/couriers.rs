@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
+use shelf_circuit::message::Loss;
 use shelf_net::{identity::ServerId, lane::Lane, roster::House, time::Instant};
 
 use super::{
@@ -21,8 +22,10 @@ use super::{
 #[derive(Default)]
 pub struct Couriers {
     lists: BTreeMap<Path, Vec<ServerId>>,
-    /// A visit has this in place of `lists`: every courier, with its weight.
-    house: Vec<(ServerId, f64)>,
+    /// A visit has this in place of `lists`: every courier, with its usual weight and that in a rush.
+    house: Vec<(ServerId, [f64; 2])>,
+    /// Whether one has had no room. A visit's link then favours those that can burst.
+    has_met_a_rush: bool,
     /// Those in the guard's zone, whose provider would see both ends of the path.
     too_near: BTreeSet<ServerId>,
     records: BTreeMap<ServerId, Record>,
@@ -51,9 +54,12 @@ impl Couriers {
         let list =
             |path: &Path| (*path, paths::couriers(&shared.secret, &roster, guard, day, path));
         if lane.is_spare() {
-            let weights = Weights::of(roster.admitted_in(House::Courier));
+            let all = roster.admitted_in(House::Courier);
+            let both = [Weights::of(all), Weights::in_a_rush(all)];
             let house = roster.house(House::Courier).iter();
-            self.house = house.map(|it| (it.id(), weights.weight(it))).collect();
+            self.house = house
+                .map(|it| (it.id(), both.each_ref().map(|weights| weights.weight(it))))
+                .collect();
         } else {
             self.lists = paths.iter().map(list).collect();
         }
@@ -63,7 +69,8 @@ impl Couriers {
 
     /// Takes in what `circuit` has found out about its couriers.
     pub fn learn(&mut self, circuit: &mut Circuit, now: Instant) {
-        for (courier, _) in circuit.take_losses() {
+        for (courier, loss) in circuit.take_losses() {
+            self.has_met_a_rush |= loss == Loss::NoRoom;
             let record = self.records.entry(courier).or_default();
             (record.lost_at, record.lost_until) = (Some(now), Some(now + lost_for(circuit.lane)));
         }
@@ -127,7 +134,8 @@ impl Couriers {
         now: Instant,
     ) -> Option<ServerId> {
         let mut rng = shared.host.rng();
-        let best = self.house.iter().min_by_key(|(courier, weight)| {
+        let best = self.house.iter().min_by_key(|(courier, weights)| {
+            let weight = weights[usize::from(self.has_met_a_rush)];
             let time = -(-rng.random::<f64>()).ln_1p() / weight;
             let (is_near, is_left) =
                 (self.too_near.contains(courier), wish == Wish::Move(*courier));

@@ -7,6 +7,7 @@ use shelf_net::{
     identity::{Contact, ServerId},
     lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS},
     roster::{House, Member, Roster},
+    rush::USUAL_GUARDS,
 };
 
 use super::weights::Weights;
@@ -65,8 +66,11 @@ pub fn guards_among(
     most: usize,
     can_reach: impl Fn(&ServerId) -> bool,
 ) -> Vec<Guard> {
-    let mut ranked = race(secret, b"guard", roster, House::Guard);
-    ranked.retain(|it| can_reach(&it.id()));
+    let [usual, later] = both_races(secret, b"guard", roster, House::Guard, &can_reach);
+    // Places beyond the usual list are for lanes with many links, which need steady rates.
+    let mut ranked = Vec::from_iter(usual.iter().copied().take(USUAL_GUARDS));
+    fill_up(&mut ranked, later, GUARDS);
+    fill_up(&mut ranked, usual, most.max(2 * lane.links()));
     let count = most.min(ranked.len()).max(if lane.links() > 1 { 2 * lane.links() } else { 0 });
     let repeats = (0..=u8::MAX).flat_map(|repeat| {
         ranked.iter().map(move |member| Guard { contact: member.contact, repeat })
@@ -275,9 +279,8 @@ fn visit_relays(
 ) -> (Vec<Member>, Vec<ServerId>) {
     let draw = [b"visit", &path_draw(guard, day)[..]].concat();
     let [ushers, middles] = [House::Guard, House::Middle].map(|house| {
-        let mut ranked = race(secret, &draw, roster, house);
-        ranked.retain(|it| roster.member(&it.id()).is_some());
-        best_behind(ranked, roster, guard, house)
+        let is_present = |id: &ServerId| roster.member(id).is_some();
+        best_behind(both_races(secret, &draw, roster, house, is_present), roster, guard, house)
     });
     (ushers, middles.iter().map(Member::id).collect())
 }
@@ -299,21 +302,24 @@ fn ushered(roster: &Roster, ushers: &[Member], middles: &[ServerId]) -> Vec<Path
     paths.into_iter().map(|(_, path)| path).collect()
 }
 
-/// The best of `ranked` to stand behind `guard`. An usher or middle hides nothing from its own
-/// operator or provider. A network with one guard has no usher at all.
+/// The best to stand behind `guard`: one of the `usual` order, and the rest of the `later`. An usher or
+/// middle hides nothing from its own operator or provider. A network with one guard has no usher at all.
 fn best_behind(
-    mut ranked: Vec<Member>,
+    [usual, later]: [Vec<Member>; 2],
     roster: &Roster,
     guard: &Guard,
     house: House,
 ) -> Vec<Member> {
     let operator = roster.admitted(&guard.contact.id).map(|it| it.operator);
     let too_near = too_near(roster, guard, house);
-    ranked.retain(|it| it.id() != guard.contact.id);
     let drawbacks = |it: &Member| (Some(it.operator) == operator, too_near.contains(&it.id()));
-    ranked.sort_by_key(drawbacks);
+    let mut ranked = Vec::new();
     // One zone's loss should not take them all. As with guards, the last must rank well by itself.
-    ranked.truncate(2 * GUARDS);
+    for (mut order, count) in [(usual, 1), (later, 2 * GUARDS)] {
+        order.retain(|it| it.id() != guard.contact.id);
+        order.sort_by_key(drawbacks);
+        fill_up(&mut ranked, order, count);
+    }
     if let [first, second, others @ ..] = &mut ranked[..] {
         others.sort_by_key(|it| (drawbacks(it), it.shares_zone(first) && it.shares_zone(second)));
     }
@@ -355,10 +361,36 @@ fn path_draw(guard: &Guard, day: u64) -> Vec<u8> {
 
 /// All of a house, by an exponential race: each comes first in proportion to its weight.
 pub(crate) fn race(secret: &[u8; 32], draw: &[u8], roster: &Roster, house: House) -> Vec<Member> {
-    let mut ranked = roster.admitted_in(house).to_vec();
-    let weights = Weights::of(&ranked);
+    let house = roster.admitted_in(house);
+    race_by(&Weights::of(house), secret, draw, house)
+}
+
+/// Those of a house that `fit`, in the order for first choices and in that for later ones. Both have
+/// the same lots, so they differ only where servers burst.
+fn both_races(
+    secret: &[u8; 32],
+    draw: &[u8],
+    roster: &Roster,
+    house: House,
+    fit: impl Fn(&ServerId) -> bool,
+) -> [Vec<Member>; 2] {
+    let house = roster.admitted_in(house);
+    let runners = Vec::from_iter(house.iter().copied().filter(|it| fit(&it.id())));
+    [Weights::of, Weights::in_a_rush]
+        .map(|weights| race_by(&weights(house), secret, draw, &runners))
+}
+
+fn race_by(weights: &Weights, secret: &[u8; 32], draw: &[u8], runners: &[Member]) -> Vec<Member> {
+    let mut ranked = runners.to_vec();
     sort_by(&mut ranked, |it| -(-lot(secret, draw, it)).ln_1p() / weights.weight(it));
     ranked
+}
+
+/// Adds the first of `order` that `list` lacks, until it has `count`.
+fn fill_up(list: &mut Vec<Member>, order: Vec<Member>, count: usize) {
+    let listed = BTreeSet::from_iter(list.iter().map(Member::id));
+    let others = order.into_iter().filter(|it| !listed.contains(&it.id()));
+    list.extend(others.take(count.saturating_sub(listed.len())));
 }
 
 /// The neighbours of `from`. Each is among the first few about in proportion to its weight.
@@ -457,6 +489,38 @@ pub mod tests {
         ids.sort_by_key(|id| score(&SECRET, b"guard", id.as_bytes()));
         let mine = guards(&SECRET, &roster, Lane::Reader);
         assert!(mine.iter().map(|guard| &guard.contact.id).eq(&ids[..GUARDS]));
+    }
+
+    #[test]
+    fn b5025_first_choices_follow_steady_rates_and_later_ones_go_to_servers_that_burst() {
+        let network = Network::new(vec![contact(0)], Duration::from_secs(20), true);
+        // Half of the servers have nine tenths of the steady rate.
+        let member = |number: u8| Member {
+            bandwidth: if number.is_multiple_of(2) { 9_000_000 } else { 1_000_000 },
+            port: (!number.is_multiple_of(2)).then_some(10_000_000),
+            ..Member::new(contact(number), House::ALL[number as usize % 3], [0; 8])
+        };
+        let members = Vec::from_iter((1..=240).map(member));
+        let (steward, pass) = (Identity::from_seed([0; 32]), Pass::from_seed([0; 32]).key());
+        let file = roster::found(network, [&steward], &members, pass, Duration::ZERO).unwrap();
+        let roster = file.directory().current();
+
+        // For each of the eight guards, three ushers and three middles: how often it bursts.
+        let mut counts = [0; GUARDS + 2 * MIDDLES_PER_VISIT];
+        for secret in (0..100).map(|it| [it; 32]) {
+            let guards = guards(&secret, &roster, Lane::Reader);
+            let (ushers, middles) = visit_relays(&secret, &roster, &guards[0], 0);
+            let ids = guards.iter().map(|it| it.contact.id);
+            let ids = ids.chain(ushers.iter().map(Member::id)).chain(middles);
+            for (count, id) in counts.iter_mut().zip(ids) {
+                *count += u32::from(roster.admitted(&id).unwrap().port.is_some());
+            }
+        }
+        let firsts = [0, 1, 2, GUARDS, GUARDS + MIDDLES_PER_VISIT];
+        for (place, count) in counts.into_iter().enumerate() {
+            let expected = if firsts.contains(&place) { 2..=22 } else { 80..=100 };
+            assert!(expected.contains(&count), "{counts:?}");
+        }
     }
 
     #[test]

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use shelf_net::roster::{Member, Operator};
+use shelf_net::{
+    roster::{Member, Operator},
+    rush,
+};
 
 /// An operator may draw this many times the share of an average one,
 const TIMES_AVERAGE: f64 = 4.0;
@@ -13,16 +16,26 @@ const SHARE_MAX: f64 = 0.5;
 
 /// The weights within one house.
 pub struct Weights {
-    /// What the bandwidth of each operator that is over the cap is multiplied by.
+    rate: fn(&Member) -> u64,
+    /// What the rate of each operator that is over the cap is multiplied by.
     scales: BTreeMap<Operator, f64>,
 }
 
 impl Weights {
     /// For all the admitted members of a house, so that an outage changes no weight.
     pub fn of(house: &[Member]) -> Self {
+        Self::by(|it| it.bandwidth, house)
+    }
+
+    /// The same for later choices, which clients come to in a [`rush`].
+    pub fn in_a_rush(house: &[Member]) -> Self {
+        Self::by(rush::weight, house)
+    }
+
+    fn by(rate: fn(&Member) -> u64, house: &[Member]) -> Self {
         let mut totals = BTreeMap::<_, f64>::new();
         for member in house {
-            *totals.entry(member.operator).or_default() += member.bandwidth as f64;
+            *totals.entry(member.operator).or_default() += rate(member) as f64;
         }
         let average = 1.0 / totals.len() as f64;
         let cap = (TIMES_AVERAGE * average).clamp(SHARE_ALWAYS, SHARE_MAX).max(1.5 * average);
@@ -40,12 +53,13 @@ impl Weights {
                 _ => break limit,
             }
         };
-        Self { scales: totals[..capped].iter().map(|(who, total)| (*who, limit / total)).collect() }
+        let scales = totals[..capped].iter().map(|(who, total)| (*who, limit / total)).collect();
+        Self { rate, scales }
     }
 
     /// The weight of one of the house's members.
     pub fn weight(&self, member: &Member) -> f64 {
-        member.bandwidth as f64 * self.scales.get(&member.operator).unwrap_or(&1.0)
+        (self.rate)(member) as f64 * self.scales.get(&member.operator).unwrap_or(&1.0)
     }
 }
 

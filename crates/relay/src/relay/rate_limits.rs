@@ -44,19 +44,23 @@ pub struct RateRange {
 impl RateRange {
     pub fn of(node: &Node, repair_need: u64) -> Self {
         let steady = RateLimits::of(node, repair_need, Limits::clone);
+        let peak = RateLimits::of(node, repair_need, Limits::at_port);
         if node.savings.is_none() {
-            return Self { steady, peak: steady, price: 1.0 };
+            return Self { steady, peak, price: 1.0 };
         }
         let calm = RateLimits::of(node, 0, Limits::clone);
         let price = calm.total as f64 / (1.0 + calm.ushering) / calm.onward.max(1) as f64;
-        let peak = RateLimits::of(node, repair_need, Limits::at_port);
         Self { steady, peak, price: price.clamp(1.0, PRICE_MAX) }
     }
 
     /// The limits with these savings, if any. A fast lane has no end, so it leaves their reserve alone.
     pub fn within(self, allowance: Option<Allowance>) -> RateLimits {
         let RateLimits { fast_total, fast_newcomers, .. } = self.usual(allowance);
-        let all = allowance.map_or(self.steady, |it| self.raised_to(it.lanes));
+        // With no plan of its own, a guard still lets a rush walk on the savings of those behind it.
+        // It admits no more clients for that, so the rest go on to guards that have savings (B5025).
+        let RateLimits { onward, ushering, .. } = self.peak;
+        let own = RateLimits { onward, ushering, ..self.steady };
+        let all = allowance.map_or(own, |it| self.raised_to(it.lanes));
         RateLimits { fast_total, fast_newcomers, ..all }
     }
 
@@ -120,10 +124,19 @@ impl RateLimits {
         if house != House::Guard {
             return Self::new(total, total, total, 0.0);
         }
-        // This guard's part of a house. Clients spread by the steady rates, during a burst too.
-        let own = node.limits.lane_budget(house).unwrap_or(total) as f64;
-        let all_guards = house_total(&roster, House::Guard, 0, Limits::clone).max(1.0);
-        let part = |house, need| own * (house_total(&roster, house, need, pace) / all_guards);
+        // Clients come first by the steady rates, and in a rush go on by the ports that are listed.
+        let listed_port = roster.admitted(&node.id).and_then(|member| member.port);
+        let known = Limits { port: node.limits.port.min(listed_port), ..node.limits };
+        let [by_rate, by_pace] = [Limits::clone, pace].map(|pace| {
+            let own = pace(&known).lane_budget(house).unwrap_or(total) as f64;
+            (own, house_total(&roster, House::Guard, 0, pace).max(1.0))
+        });
+        // This guard's part of a house.
+        let part = |house, need| {
+            let all = house_total(&roster, house, need, pace);
+            let [one, other] = [by_rate, by_pace].map(|(own, guards)| own * (all / guards));
+            one.max(other)
+        };
         let usable = |house| part(house, 0) * (1.0 - reserve_of(roster.house(house).len()));
         let newcomers = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min) as u64;
         let onward = part(House::Courier, repair_need)
@@ -131,7 +144,9 @@ impl RateLimits {
             as u64;
         let relayed = [Direction::Down, Direction::Up].map(|it| Lane::Reader.relay_rate(it));
         let has_ushers = roster.house(House::Guard).len() > 1;
-        let ushering = if has_ushers { cost(relayed[0] + relayed[1]) } else { 0.0 };
+        // Guards that burst take on ushering for the others.
+        let kept = by_rate.1 / by_pace.1;
+        let ushering = if has_ushers { cost(relayed[0] + relayed[1]) * kept } else { 0.0 };
         Self::new(total, newcomers, onward, ushering)
     }
 }

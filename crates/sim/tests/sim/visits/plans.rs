@@ -145,3 +145,36 @@ fn what_visitors_fetch_changes_neither_what_guards_lend_nor_what_they_save() {
     assert!(busy[0].0.contains(&Some(Lane::Trot)), "savings decide the step: {busy:?}");
     assert_eq!(busy, run(false));
 }
+
+/// As among real volunteers, a few servers have most of the steady rate, and the rest most of the ports.
+async fn with_few_large_servers(world: &World) -> Cluster {
+    const LARGE: u64 = 20 * STEADY;
+    // Houses take turns, so these are four guards, two middles and two couriers.
+    let is_large = |place| place < 7 || place == 9;
+    let limits = Limits { plan: Some(Plan::BothWays), ..Limits::default() };
+    let cluster = Cluster::start_with_plans(
+        world,
+        ClusterSpec { limits, servers: 48, ..ClusterSpec::default() },
+        |it| Some(if is_large(it) { LARGE } else { STEADY }),
+        |it| (!is_large(it)).then_some(LARGE),
+    );
+    set_savings(&cluster, STEPS / 2).await;
+    cluster
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b5025_a_rush_that_fills_the_large_servers_goes_on_to_those_with_savings() {
+    World::run(5, async |world| {
+        let cluster = with_few_large_servers(&world).await;
+        let come = async |place: u8| {
+            sleep(seconds(0.7) * place.into()).await;
+            cluster.visitor(world.machine(None), Lane::Reader, None, [place; 32])
+        };
+        let crowd = join_all((0..150).map(come)).await;
+        sleep(2 * MARK).await;
+        let has_tails = |it: &&SimClient| !it.carrier().visit_circuits().is_empty();
+        let served = crowd.iter().filter(has_tails).count();
+        assert!(served >= 100, "only {served} of 150 still have a visit");
+    });
+}
