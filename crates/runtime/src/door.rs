@@ -10,14 +10,13 @@ use anyhow::{Result, anyhow};
 use shelf_net::{
     host::{Accepted, Stream},
     source::{Source, Waiting},
-    tls::{self, Secured},
+    tls::Listener,
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     task::JoinHandle,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 
 use super::{Traffic, socket::Socket, websocket::WebSocket};
 
@@ -52,7 +51,7 @@ where
 
 /// Takes our TLS, bare or inside a WebSocket.
 pub(super) async fn admit(
-    acceptor: &TlsAcceptor,
+    acceptor: &Listener,
     tcp: TcpStream,
     traffic: Traffic,
 ) -> io::Result<Accepted> {
@@ -68,14 +67,12 @@ pub(super) async fn admit(
 }
 
 pub(super) async fn secure(
-    acceptor: &TlsAcceptor,
+    acceptor: &Listener,
     stream: impl Stream + 'static,
     source: Source,
 ) -> io::Result<Accepted> {
-    let stream = acceptor.accept(stream).await?;
-    let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let peer = key.map(tls::id_of).transpose().map_err(io::Error::other)?;
-    Ok(Accepted { stream: Box::new(Secured(stream.into())), peer, source })
+    let (stream, peer) = acceptor.accept(stream).await?;
+    Ok(Accepted { stream, peer, source })
 }
 
 /// Takes a WebSocket. Only a web server on this machine is believed about whom it comes from.

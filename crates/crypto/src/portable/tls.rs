@@ -168,10 +168,10 @@ impl Tls13AeadAlgorithm for Parts {
 
     fn extract_keys(
         &self,
-        _: AeadKey,
-        _: Iv,
+        key: AeadKey,
+        iv: Iv,
     ) -> Result<ConnectionTrafficSecrets, UnsupportedOperationError> {
-        Err(UnsupportedOperationError)
+        Ok(ConnectionTrafficSecrets::Aes256Gcm { key, iv })
     }
 }
 

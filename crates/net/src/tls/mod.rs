@@ -1,7 +1,12 @@
 //! TLS 1.3 between pinned Ed25519 keys: no certificates, names or resumption, and one hybrid
 //! post-quantum key exchange.
 
+mod handshake;
+mod layers;
+mod records;
 mod secured;
+#[cfg(test)]
+mod tests;
 
 use std::{
     io,
@@ -12,22 +17,22 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
     client::{
-        AlwaysResolvesClientRawPublicKeys, Resumption,
+        AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{CryptoProvider, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
-        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
+        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, ServerConnectionData,
+        UnbufferedServerConnection,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::CertifiedKey,
     version::TLS13,
 };
 use shelf_format::signing::PublicKey;
-use tokio_rustls::TlsConnector;
 
-pub use self::secured::Secured;
+use self::secured::Secured;
 use crate::{
     host::Stream,
     identity::{Contact, Identity, ServerId},
@@ -53,10 +58,12 @@ pub fn credentials(identity: &Identity) -> Arc<CertifiedKey> {
 pub async fn dial(
     to: &Contact,
     credentials: Option<Arc<CertifiedKey>>,
-    stream: impl Stream + 'static,
+    mut stream: impl Stream + 'static,
 ) -> io::Result<Box<dyn Stream>> {
-    let connector = TlsConnector::from(Arc::new(dialler(to.id, credentials)));
-    Ok(Box::new(Secured(connector.connect(to.address.ip().into(), stream).await?.into())))
+    let (config, name) = (dialler(to.id, credentials).into(), to.address.ip().into());
+    let mut end = UnbufferedClientConnection::new(config, name).map_err(invalid)?;
+    handshake::run(&mut end, &mut stream).await?;
+    Ok(Box::new(Secured::new(stream, handshake::finish(end)?)))
 }
 
 fn dialler(to: ServerId, credentials: Option<Arc<CertifiedKey>>) -> ClientConfig {
@@ -73,22 +80,54 @@ fn dialler(to: ServerId, credentials: Option<Arc<CertifiedKey>>) -> ClientConfig
     };
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
+    config.enable_secret_extraction = true;
     config
 }
 
-pub fn listener(credentials: Arc<CertifiedKey>) -> ServerConfig {
-    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
-        .with_protocol_versions(&[&TLS13])
-        .expect("the provider speaks TLS 1.3")
-        .with_client_cert_verifier(Arc::new(AnyOrNoKey))
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(credentials)));
-    config.send_tls13_tickets = 0;
-    config.session_storage = Arc::new(NoServerSessionStorage {});
-    config
+/// Shakes hands with those who dial a server. Clones are cheap.
+#[derive(Clone)]
+pub struct Listener(Arc<ServerConfig>);
+
+impl Listener {
+    pub fn new(credentials: Arc<CertifiedKey>) -> Self {
+        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider speaks TLS 1.3")
+            .with_client_cert_verifier(Arc::new(AnyOrNoKey))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(credentials)));
+        config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.enable_secret_extraction = true;
+        Self(config.into())
+    }
+
+    /// Shakes hands over `stream`. Also returns the caller's id, if it has proved one.
+    pub async fn accept(
+        &self,
+        stream: impl Stream + 'static,
+    ) -> io::Result<(Box<dyn Stream>, Option<ServerId>)> {
+        let (secured, peer) = self.shake_hands(stream).await?;
+        Ok((Box::new(secured), peer))
+    }
+
+    async fn shake_hands<S: Stream>(
+        &self,
+        mut stream: S,
+    ) -> io::Result<(Secured<S, ServerConnectionData>, Option<ServerId>)> {
+        let mut end = UnbufferedServerConnection::new(self.0.clone()).map_err(invalid)?;
+        handshake::run(&mut end, &mut stream).await?;
+        let key = end.peer_certificates().and_then(<[_]>::first);
+        let peer = key.map(id_of).transpose().map_err(invalid)?;
+        Ok((Secured::new(stream, handshake::finish(end)?), peer))
+    }
+}
+
+fn invalid(error: Error) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
 }
 
 /// The id in a raw public key.
-pub fn id_of(key: &CertificateDer<'_>) -> Result<ServerId, Error> {
+fn id_of(key: &CertificateDer<'_>) -> Result<ServerId, Error> {
     let bytes = key.strip_prefix(PUBLIC_PREFIX).and_then(|bytes| bytes.try_into().ok());
     Ok(ServerId(PublicKey(bytes.ok_or(CertificateError::BadEncoding)?)))
 }

@@ -5,6 +5,7 @@ mod nat64;
 mod proxy;
 mod route;
 mod web;
+mod web_tls;
 
 use std::{
     io,
