@@ -4,6 +4,7 @@ use std::{
     ffi::OsString,
     io::{self, IsTerminal},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +19,9 @@ use crate::{
     commands::HomeArg,
     control::{self, Connection, Reply, Request, UNEXPECTED},
 };
+
+/// How long a fetch waits when the client has no socket to spare for it.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,10 +66,12 @@ pub fn run(args: Args) -> Result<()> {
     let (output, folder) = (output.into(), shelf_runtime::disk::place_of(&folder));
     let request = Request::Fetch { key, output, only, replace: args.force, umask, folder };
     let bar = Bar::new("Fetching", None);
-    let Reply::Fetched(renamed) =
-        Connection::open(&home, &request)?.finish(|step| bar.show(step))?
-    else {
-        bail!(UNEXPECTED)
+    let renamed = loop {
+        match Connection::open(&home, &request)?.finish(|step| bar.show(step))? {
+            Reply::Fetched(renamed) => break renamed,
+            Reply::ComeAgain => std::thread::sleep(ASK_AGAIN_AFTER),
+            _ => bail!(UNEXPECTED),
+        }
     };
     drop(bar);
     if !renamed.is_empty() {

@@ -142,6 +142,8 @@ pub enum Reply {
     Stripes(Vec<StripeName>),
     /// As [`Self::Failed`], for a publish that a repeat may finish once the network answers.
     Outage(String),
+    /// The client cannot keep a socket open for one more fetch. The command waits, and asks again.
+    ComeAgain,
 }
 
 /// How a [`Search`](shelf_sdk::browse::search::Search) stood at its end.

@@ -3,6 +3,7 @@
 //! A transfer never starts or stops the process, so nothing that a user does shows on its link.
 
 mod listing;
+mod places;
 mod search;
 mod socket;
 
@@ -51,6 +52,7 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
             page,
             last_save,
             finished,
+            places: places::Places::within(process::descriptors_max()),
         };
         let daemon = Arc::new(daemon);
         let mut commands = Box::pin(socket::serve(listener, daemon.clone()));

@@ -26,18 +26,17 @@ use shelf_sdk::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadHalf},
-    sync::{Mutex, Semaphore, mpsc, watch},
+    sync::{Mutex, mpsc, watch},
     time::{sleep, timeout},
 };
 use tokio_util::io::StreamReader;
 
+use super::places::Places;
 use crate::control::{self, REQUEST_BYTES_MAX, Reply, Request, TransferProgress};
 use shelf_format::printable::printable_path;
 use shelf_sdk::Service;
 use shelf_web::Page;
 
-/// Each has a folder open while it waits for the client. Further ones wait before that.
-static FETCHES: Semaphore = Semaphore::const_new(1024);
 const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
 /// Also how soon a killed command is noticed.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,6 +60,7 @@ pub struct Daemon {
     pub last_save: watch::Sender<LastSave>,
     /// The publishes whose keys were printed last, and when.
     pub finished: Mutex<VecDeque<(Ticket, Instant)>>,
+    pub places: Places,
 }
 
 pub fn bind(home: &Home) -> Result<Listener> {
@@ -70,7 +70,7 @@ pub fn bind(home: &Home) -> Result<Listener> {
 }
 
 pub async fn serve(mut listener: Listener, daemon: Arc<Daemon>) {
-    loop {
+    while let Ok(place) = daemon.places.commands.clone().acquire_owned().await {
         let Ok(socket) = listener.accept().await else {
             sleep(REPORT_INTERVAL).await;
             continue;
@@ -78,6 +78,7 @@ pub async fn serve(mut listener: Listener, daemon: Arc<Daemon>) {
         let answering = answer(socket, daemon.clone());
         daemon.service.host().spawn(Pool::Work, async move {
             let _ = answering.await;
+            drop(place);
         });
     }
 }
@@ -135,7 +136,7 @@ async fn perform(
     progress: &Progress,
     interim: &mpsc::Sender<Reply>,
 ) -> Result<Reply> {
-    let Daemon { service, claim, page, last_save, finished } = daemon;
+    let Daemon { service, claim, page, last_save, finished, places } = daemon;
     let body = awake::timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX))
         .await??;
     let Some((&control::VERSION, request)) = body.split_first() else {
@@ -177,6 +178,7 @@ async fn perform(
             Reply::Status(service.status())
         }
         Request::Fetch { key, output, only, replace, umask, folder } => {
+            let Ok(_place) = places.fetches.try_acquire() else { return Ok(Reply::ComeAgain) };
             let to = Destination { path: output.into(), only, replace, umask };
             let above = to.path.parent().unwrap_or(&to.path).to_owned();
             let ours = service.host().blocking(move || above.metadata());
@@ -188,7 +190,9 @@ async fn perform(
                  runs in a container or sandbox. Save it in a folder that both share",
                 printable_path(&to.path)
             );
-            fetch(service, &FileKey::find(&key)?, to, progress).await?
+            let key = FileKey::find(&key)?;
+            let _saving = places.saves.acquire().await?;
+            fetch(service, &key, to, progress).await?
         }
         Request::List { key, inside } => {
             let Link { key, path } = Link::find(&key)?;
@@ -274,7 +278,6 @@ async fn fetch(
     to: Destination,
     progress: &Progress,
 ) -> Result<Reply> {
-    let _place = FETCHES.acquire().await?;
     let kept = service.partial_path(key, &to)?;
     let mut reason = match service.save_typed(key, to, progress).await {
         Ok(renamed) => {

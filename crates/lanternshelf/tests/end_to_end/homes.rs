@@ -142,6 +142,20 @@ fn any_number_of_fetches_wait_and_the_status_is_still_given() {
 }
 
 #[test]
+fn b5066_fetches_wait_their_turn_where_few_files_may_be_open() {
+    let net = Net::shared();
+    let (file, client) = (net.file(30_000), net.reader("--lane desk"));
+    client.write("key", net.publisher("--lane newsroom").publish(&file));
+    let steps = "set -e; shelf client stop; (ulimit -n 320; shelf client start)
+        for name in $(seq 250); do shelf fetch --output $name < key & fetches+=($!); done
+        shelf client status
+        for fetch in ${fetches[@]}; do wait $fetch; done";
+    client.shell(steps).ok();
+    let content = fs::read(file).unwrap();
+    assert!((1..=250).all(|name| client.read(&name.to_string()) == content));
+}
+
+#[test]
 fn commands_in_a_container_claim_nothing_that_they_have_not_done() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

@@ -51,6 +51,11 @@ pub fn prepare() {
     follow_tether();
 }
 
+/// How many files and sockets this process may have open.
+pub fn descriptors_max() -> usize {
+    process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(DESCRIPTORS_MAX) as usize
+}
+
 /// Makes one of our commands end with the calling thread, however that ends.
 #[cfg(target_os = "linux")]
 pub fn tether(command: &mut Command) {

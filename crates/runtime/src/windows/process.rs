@@ -33,6 +33,11 @@ use super::{check, disk::is_in_use};
 const CLAIM_TRIES: u32 = 20;
 const CLAIM_PAUSE: Duration = Duration::from_millis(10);
 
+/// How many files and sockets this process may have open. Windows allows millions.
+pub fn descriptors_max() -> usize {
+    1 << 20
+}
+
 pub fn prepare() {
     // SAFETY: neither call takes a pointer.
     unsafe {
