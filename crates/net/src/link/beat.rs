@@ -14,6 +14,7 @@ use shelf_circuit::message::HANDSHAKE_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{
+    buffers,
     frame::{BULK_PART_BYTES_MAX, CircuitId, Deframer, Frame, Kind, Sink},
     prefetch,
 };
@@ -199,6 +200,9 @@ impl Wire {
                 Poll::Pending => break,
                 Poll::Ready(next) if next == self.written => Err(io::ErrorKind::WriteZero)?,
                 Poll::Ready(next) => self.written = next,
+            }
+            if self.written.is_none() {
+                buffers::give_back(&mut self.batch);
             }
         }
         Ok(())

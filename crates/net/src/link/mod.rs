@@ -1,6 +1,7 @@
 //! Padded links: a byte stream of frames, cut into equal batches that leave on a tick.
 
 mod beat;
+mod buffers;
 pub mod frame;
 mod outbox;
 mod prefetch;

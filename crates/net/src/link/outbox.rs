@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use super::frame::{self, CircuitId, HEADER_BYTES, Kind, NO_CIRCUIT};
+use super::{
+    buffers,
+    frame::{self, CircuitId, HEADER_BYTES, Kind, NO_CIRCUIT},
+};
 
 /// A queue shorter than this is no backlog.
 const BACKLOG_BYTES_MIN: usize = 4096;
@@ -16,6 +19,11 @@ pub struct Outbox {
 impl Outbox {
     /// Queues a frame whose body is `parts`, joined.
     pub fn push(&mut self, kind: Kind, circuit: CircuitId, parts: &[&[u8]]) {
+        let bytes = self.frames.len() + HEADER_BYTES + body_bytes(parts);
+        if let Some(mut larger) = buffers::larger(self.frames.capacity(), bytes) {
+            take(&mut self.frames, bytes, &mut larger);
+            self.frames = larger.into();
+        }
         append(&mut self.frames, kind, circuit, parts);
     }
 
@@ -52,10 +60,15 @@ impl Outbox {
     /// Makes `batch` exactly `size` bytes: frames, then bulk, then padding.
     pub fn fill(&mut self, batch: &mut Vec<u8>, size: usize) {
         batch.clear();
-        if self.frames.len() <= size {
+        if self.frames.len() <= size && size <= self.frames.capacity() {
             *batch = std::mem::replace(&mut self.frames, std::mem::take(batch).into()).into();
-            batch.shrink_to(2 * size.max(BACKLOG_BYTES_MIN));
+            if !buffers::is_shared(batch) {
+                batch.shrink_to(2 * size.max(BACKLOG_BYTES_MIN));
+            }
         } else {
+            if let Some(larger) = buffers::larger(batch.capacity(), size) {
+                *batch = larger;
+            }
             take(&mut self.frames, size, batch);
         }
         let bulk = (size - batch.len()).saturating_sub(HEADER_BYTES).min(self.bulk.len());
@@ -68,8 +81,12 @@ impl Outbox {
     }
 }
 
+fn body_bytes(parts: &[&[u8]]) -> usize {
+    parts.iter().map(|part| part.len()).sum()
+}
+
 fn append(queue: &mut VecDeque<u8>, kind: Kind, circuit: CircuitId, parts: &[&[u8]]) {
-    queue.extend(&frame::header(kind, circuit, parts.iter().map(|part| part.len()).sum()));
+    queue.extend(&frame::header(kind, circuit, body_bytes(parts)));
     for part in parts {
         queue.extend(*part);
     }
