@@ -10,6 +10,7 @@ from __future__ import annotations
 import argparse
 import functools
 import http.server
+import json
 import os
 import random
 import re
@@ -20,16 +21,17 @@ import threading
 import time
 import urllib.request
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from testnet import PROGRAM, CommandError, in_parallel, run
+from testnet import PROGRAM, CommandError, in_parallel, run, steward_status
 
 HOUSES = ("guard", "middle", "courier")
 STEWARDS = 3
 SWAP_PORT, STEWARD_PORT, SERVER_PORT, METRICS_PORT = 7300, 7310, 7400, 9000
 SWAP_SECONDS_MAX = 600
+RETRY_SECONDS = 2
 SEEDERS = 8
 
 
@@ -171,11 +173,12 @@ def found(machine: Machine, grace: str, capacity: str) -> None:
     for it in stewards:
         run("steward", "found", "--dir", it, *terms, *cards)
         start("steward", it)
+    (machine.folder / "leader").write_text(cards[0].split("@")[0])
     machine.offer("first.toml", (stewards[0] / "network.toml").read_text())
 
 
 def create(machine: Machine, args: argparse.Namespace, server: Server) -> str:
-    """Makes and starts a server, and returns the terms on which to admit it."""
+    """Makes and starts a server, and returns its card and its house."""
     home = machine.home(server)
     terms = ["--bandwidth", args.bandwidth]
     terms += ["--capacity", args.capacity] if server.house != "guard" else []
@@ -192,21 +195,52 @@ def create(machine: Machine, args: argparse.Namespace, server: Server) -> str:
     (home / "server.toml").write_text(settings)
     start("server", home)
     card = next(word for word in line.split() if "@" in word)
-    return " ".join([card, "--operator", card, "--house", server.house, *terms])
+    return f"{card} {server.house}"
+
+
+def apply(machine: Machine, server: Server) -> None:
+    """The stewards' queues are shorter than a whole fleet, so it may have to wait for a place."""
+    flags = ["--dir", machine.home(server), "--operator", f"operator{server.number}"]
+    for attempt in reversed(range(SWAP_SECONDS_MAX // RETRY_SECONDS)):
+        try:
+            run("server", "apply", *flags)
+            return
+        except CommandError:
+            if attempt == 0:
+                raise
+            time.sleep(RETRY_SECONDS)
 
 
 def admit(machine: Machine, kind: str) -> list[str]:
-    """Admits the servers of one kind from every machine, and returns their cards."""
+    """Admits the servers of one kind from every machine, and returns their cards.
 
-    def admit_from(place: int) -> list[str]:
-        lines = machine.take(place, f"{kind}{place}").read_text().splitlines()
-        for terms in lines:
-            for it in machine.stewards():
-                run("steward", "admit", "--dir", it, *terms.split())
-        return [terms.split()[0] for terms in lines]
+    It approves them in batches. One by one, 3,000 would take over ten minutes.
+    """
+    first, *others = machine.stewards()
+    leader = (machine.folder / "leader").read_text()
+    houses = {
+        card: house
+        for place in {it.place for it in machine.fleet}
+        for line in machine.take(place, f"{kind}{place}").read_text().splitlines()
+        for card, house in [line.split()]
+    }
+    while not houses.keys() <= present(first):
+        queue = json.loads(run("steward", "queue", "--dir", first, "--json"))
+        for house in HOUSES:
+            waiting = [it for it in queue if houses.get(it["card"]) == house]
+            if numbers := [it["number"] for it in waiting if not it["is_in_force"]]:
+                run("steward", "approve", "--dir", first, "--house", house, *numbers)
+        time.sleep(RETRY_SECONDS)
+        # The others may not have heard of the approval yet.
+        for it in others:
+            with suppress(CommandError):
+                run("steward", "second", "--dir", it, "--yes", leader)
+    return list(houses)
 
-    places = {it.place for it in machine.fleet}
-    return [card for cards in in_parallel(admit_from, places) for card in cards]
+
+def present(steward: Path) -> set[str]:
+    servers = json.loads(steward_status(steward, "--all", "--json"))["servers"]
+    return {it["card"] for it in servers if it["standing"] == "present"}
 
 
 def enlist(machine: Machine) -> None:
@@ -235,6 +269,9 @@ def volunteer(machine: Machine, args: argparse.Namespace) -> None:
     for kind, servers in kinds.items():
         cards = in_parallel(functools.partial(create, machine, args), servers)
         machine.offer(f"{kind}{machine.place}", "\n".join(cards))
+    for servers in kinds.values():
+        for server in servers:
+            apply(machine, server)
     machine.take(0, "old.toml")
     for it in kinds["former"]:
         is_frozen = it.number // args.replace % 2 == 1
