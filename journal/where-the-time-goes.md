@@ -213,3 +213,8 @@ The third pair's host was busy: the machine waited 2,263 and 3,629 core-seconds 
 With the host calm again, and once each, steady readers' added wait was 0.34 / 1.01 / 3.6 s (median, p99, worst) against 0.33 / 0.97 / 1.7. One pair cannot tell whether it rose.
 A second of the burst cost servers 13.3 ms against 12.7, which is 20 ms for each MB against 13. An idle reader's cost 0.81 ms against 0.74.
 `versus.py --visitors` was stopped for time before its last cases, on both versions. 100 MB took 234 s against 115, since 0.7's burst had carried nearly all of it.
+
+## The fourth run among 3,000, with a trace
+
+**The question.** Among 240 servers a trace blames cold holders and the gap after a dead courier. But there two holders in five are warm, and reads soon open every window.
+Is that so among 3,000? And can its couriers keep two million connections, which [collapsed](warm-holders.md#why-it-was-removed) the first time? One machine cannot hold them, so it takes the same 71 machines, for a run before and a run after.

@@ -9,6 +9,7 @@
 from __future__ import annotations
 
 import argparse
+import gzip
 import json
 import os
 import statistics
@@ -59,7 +60,7 @@ class Trace:
     @staticmethod
     def read(path: Path) -> Trace:
         trace = Trace()
-        with path.open() as file:
+        with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as file:
             for at, process, kind, *words in map(str.split, file):
                 if kind in ("left", "came"):
                     trace.moments[words[0]].append(float(at))

@@ -4,6 +4,7 @@
 `here` makes a network on this machine, with 80 ms round trips and a line of 10 Mbit/s for each
 visitor. It needs root, and `cargo build --release --bins --example wide_area`.
 `fleet` runs on every machine of a network from `fleet.py up`, whose delays are its own.
+With `--features trace` in the build, LANTERNSHELF_TRACE names a file for `lane_use.py`.
 Each machine writes one record, and `waits_report.py` shows where the time went.
 """
 
@@ -164,6 +165,13 @@ def visit(files: list[object], plan: Plan, share: float) -> list[Json]:
             return [{"crowd": name, **json.loads(line)} for line in log]
 
     parts = [*plan.crowds(share / PROCESSES).items()] * PROCESSES
+    if "LANTERNSHELF_TRACE" in os.environ:
+        # A trace tells visitors apart by their processes.
+        parts = [
+            (name, [flag, 1, *flags])
+            for name, (flag, count, *flags) in parts
+            for _ in range(int(str(count)))
+        ]
     with ThreadPoolExecutor(len(parts)) as pool:
         return [it for fetches in pool.map(run_crowd, *zip(*parts)) for it in fetches]
 

@@ -16,7 +16,9 @@ from typing import Any
 Json = dict[str, Any]
 
 MIB, REPORT, ARTICLE = 1 << 20, 200_000, 50_000
-ASKING_S = 570
+ASKING_S = 595
+# Later requests meet a visit's last low steps, or its end.
+FLAT_UNTIL_S = 570
 # Twenty equally likely sizes, spread log-normally: the median is 150 KB, and a tenth are 1 MiB.
 SIZES = statistics.NormalDist(math.log(150_000), math.log(MIB / 150_000) / 1.2816)
 DOCUMENTS = [
@@ -40,6 +42,9 @@ LATE_S = 0.25
 
 ROWS: dict[str, Callable[[Json], bool]] = {
     "Documents, evenly over a stay": lambda it: it["crowd"] == "documents",
+    "Those asked for within 570 s": lambda it: (
+        it["crowd"] == "documents" and it["age"] < FLAT_UNTIL_S
+    ),
     "200 KB in the first step": lambda it: (
         it["crowd"] == "brief" and it["size"] == REPORT
     ),

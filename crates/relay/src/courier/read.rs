@@ -12,6 +12,8 @@ use shelf_net::{
     errand::{Answer, READ_STRIPES_MAX, Refusal},
     host::Pool,
     identity::Contact,
+    time::Instant,
+    trace,
 };
 use shelf_storage::{
     gathering::{
@@ -58,7 +60,9 @@ impl Reader {
         let detour = Detour::new();
         let blocks =
             stripes.iter().map(|&stripe| self.block(BlockAddress { stripe, column }, &detour));
+        let began = Instant::now();
         let blocks = join_all(blocks).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        trace!("read {}", began.elapsed().as_millis());
         let mut sum = blocks[0][range.clone()].to_vec();
         blocks[1..].iter().for_each(|block| xor_into(&mut sum, &block[range.clone()]));
         Ok(sum.into())

@@ -67,6 +67,8 @@ struct Town {
 /// One fetch. Its steps are in seconds since it was asked for.
 #[derive(Default, Serialize)]
 struct Fetch {
+    /// The visitor's process, which names its lines in a trace.
+    process: u32,
     /// The Unix time of the asking.
     asked: f64,
     /// The seconds from the visitor's launch until then.
@@ -138,8 +140,8 @@ impl Town {
 
     async fn fetch(&self, client: &Client, document: &Document, launch: f64) -> Result<()> {
         let asked = now();
-        let mut fetch =
-            Fetch { asked, age: asked - launch, size: document.size(), ..Fetch::default() };
+        let (process, size) = (std::process::id(), document.size());
+        let mut fetch = Fetch { process, asked, age: asked - launch, size, ..Fetch::default() };
         let outcome = tokio::select! {
             biased;
             outcome = document.fetch_with_head_time(client) => outcome?.ok(),
