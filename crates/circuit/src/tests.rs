@@ -57,6 +57,8 @@ struct Path {
     tips: Vec<(TailId, Tip, Option<Time>)>,
     lines: [VecDeque<(Time, Vec<u8>)>; 2],
     is_busy: bool,
+    /// Whether orders take every cell.
+    is_urgent: bool,
     couriers_answer: bool,
     /// Couriers' cells of this time come only at its end.
     couriers_lag: Range<Time>,
@@ -90,6 +92,7 @@ impl Path {
             tips: Vec::new(),
             lines: Default::default(),
             is_busy: false,
+            is_urgent: false,
             couriers_answer: true,
             couriers_lag: Range::default(),
             sent_down: Vec::new(),
@@ -133,7 +136,7 @@ impl Path {
     fn step_client(&mut self) {
         let (now, is_busy, mut cell) = (self.now, self.is_busy, Vec::new());
         let fill = |cell: &mut Vec<u8>, _| cell.extend(is_busy.then_some(7));
-        if now.as_millis() % 100 == 30 && self.leg.make_cell(now, false, &mut cell, fill) {
+        if now.as_millis() % 100 == 30 && self.leg.make_cell(now, self.is_urgent, &mut cell, fill) {
             self.lines[0].push_back((now + self.one_way, cell));
         }
         while let Some(mut cell) = self.arrival(1) {
@@ -442,4 +445,48 @@ fn b3320_an_urgent_order_does_not_keep_a_standby_from_beginning() {
     path.anchor.handle_cell(path.now, &mut cell).unwrap();
     path.until(2 * SECOND);
     assert!(path.count(Told::Cell(standby)) > 5);
+}
+
+/// A visit's leg whose first tail is due to end at 6 s, and whose second is asked for at 5 s.
+/// A third is on order.
+fn visit_with_a_silent_courier(start: Start) -> (Path, TailId) {
+    let mut path = Path::of_shape(Shape { ticks_down: true, ..SHAPE }, Time::ZERO);
+    path.order(Start::Next, 2);
+    path.leg.run(None);
+    path.until(2 * SECOND);
+    path.couriers_answer = false;
+    let silent = path.order(start, 2);
+    path.until(5100 * MS);
+    path.is_urgent = true;
+    path.order(Start::Next, 2);
+    (path, silent)
+}
+
+#[test]
+fn b5600_a_visits_tail_runs_on_for_a_beat_when_the_next_courier_is_dead_or_silent() {
+    for is_refused in [true, false] {
+        let (mut path, silent) = visit_with_a_silent_courier(Start::Next);
+        if is_refused {
+            path.anchor.tail_ended(path.now, silent, Loss::Failed);
+        }
+        path.until(6200 * MS);
+        assert_eq!(path.count(Told::Lost(silent, Loss::Failed)), 1);
+        path.couriers_answer = true;
+        path.until(11 * SECOND);
+        let cells = path.told.iter().filter(|it| matches!(it.1, Told::Cell(_))).map(|it| it.0);
+        assert!(Vec::from_iter(cells).windows(2).all(|it| it[1] - it[0] <= 2 * SHAPE.tick));
+        assert_eq!(path.times(1, Seen::Close), [7900 * MS]);
+        assert_eq!(path.times(silent + 1, Seen::Run), [8 * SECOND]);
+    }
+}
+
+#[test]
+fn a_tail_runs_on_only_once_and_not_if_its_client_wants_to_leave_it() {
+    let (mut path, _) = visit_with_a_silent_courier(Start::Next);
+    path.until(12 * SECOND);
+    assert_eq!(path.times(1, Seen::Close), [7900 * MS]);
+
+    let (mut path, _) = visit_with_a_silent_courier(Start::Soon);
+    path.until(12 * SECOND);
+    assert_eq!(path.times(1, Seen::Close), [5900 * MS]);
 }

@@ -292,6 +292,8 @@ impl Anchor {
     /// Its courier has closed the tail, or cannot be reached.
     pub fn tail_ended(&mut self, now: Time, id: TailId, loss: Loss) {
         let Some(was_due) = self.tail(id).map(|tail| tail.stage == Stage::Draining) else { return };
+        let stand_in = stand_ins(&self.tails).find(|(_, next)| *next == id);
+        stand_in.and_then(|(it, _)| self.tail(it)).into_iter().for_each(Tail::run_on);
         self.forget(id);
         if was_due {
             return self.send_down(now, false);
@@ -362,13 +364,8 @@ impl Anchor {
         };
         let age = leg.running.as_ref().map_or(Time::ZERO, |(since, _)| now.saturating_sub(*since));
         let start = (order.start != Start::Standby).then(|| release + self.shape.lead());
-        self.tails.push(Tail::new(
-            order.tail,
-            shape,
-            start,
-            self.shape.life(order.beats, age),
-            now,
-        ));
+        let tail = Tail::new(order.tail, shape, start, self.shape.life(order.beats, age), now);
+        self.tails.push(Tail { is_hurried: order.start == Start::Soon, ..tail });
         Some(order)
     }
 
@@ -395,6 +392,13 @@ impl Anchor {
             .min_by_key(|tail| tail.deadline(&shape))
         {
             let (id, stage) = (tail.id, tail.stage);
+            // If the late one began a beat later, its courier would know which tail it follows.
+            let stand_in = stand_ins(&self.tails).find(|(it, _)| *it == id);
+            if let Some((_, late)) = stand_in {
+                self.tail_ended(now, late, Loss::Failed);
+                continue;
+            }
+            let Some(tail) = self.tails.iter_mut().find(|it| it.id == id) else { return };
             let (next, action) = match stage {
                 _ if tail.closes_at.is_some() => {
                     self.forget(id);
@@ -541,6 +545,12 @@ impl LegEnd {
     }
 }
 
+/// Each tail that runs for a further beat if the next fails, and that next one.
+fn stand_ins(tails: &[Tail]) -> impl Iterator<Item = (TailId, TailId)> {
+    let pairs = tails.iter().flat_map(|tail| tails.iter().map(move |next| (tail, next)));
+    pairs.filter(|(tail, next)| tail.can_run_on_for(next)).map(|(tail, next)| (tail.id, next.id))
+}
+
 /// The tail for the client's answer to a cell that leaves `now`, on a leg with this `round_trip`.
 /// It never goes back to an earlier one.
 fn next_to(tails: &[Tail], to: TailId, now: Time, round_trip: Duration, shape: &Shape) -> TailId {
@@ -555,7 +565,8 @@ fn next_to(tails: &[Tail], to: TailId, now: Time, round_trip: Duration, shape: &
     let is_awaited = |tail: &Tail| tail.stage == Stage::Asked && now < tail.since + answer_time;
     let awaits_next = |tail: &&Tail| {
         let is_too_soon = tail.span.is_some_and(|(_, end)| now + shape.lead() <= end + shape.tick);
-        is_too_soon || tails.iter().any(is_awaited)
+        let may_run_on = stand_ins(tails).any(|(it, _)| it == tail.id);
+        is_too_soon || may_run_on || tails.iter().any(is_awaited)
     };
     kept.filter(is_ahead).or(due).or(kept.filter(awaits_next)).map_or(NO_TAIL, |tail| tail.id)
 }

@@ -32,6 +32,10 @@ pub struct Tail {
     pub life: Duration,
     /// When it begins and ends. A standby has neither until it is used.
     pub span: Option<(Time, Time)>,
+    /// Whether its client wants the tail before it to end early.
+    pub is_hurried: bool,
+    /// Whether it has had its further beat.
+    pub has_run_on: bool,
     /// When an unused standby ends, once its leg has.
     pub closes_at: Option<Time>,
     /// When the next cell goes up.
@@ -62,6 +66,8 @@ impl Tail {
             is_standby: start.is_none(),
             life,
             span: start.map(|start| (start, start + life)),
+            is_hurried: false,
+            has_run_on: false,
             closes_at: None,
             slot_at: now,
             waiting: VecDeque::new(),
@@ -90,6 +96,26 @@ impl Tail {
     /// Has it end at `time`, if that is sooner.
     pub fn cut(&mut self, time: Time) {
         self.span = self.span.map(|(start, end)| (start, end.min(time)));
+    }
+
+    /// Whether it could fill in for `next` for a beat, should that fail.
+    ///
+    /// Only a visit's tail does, and only once, so no courier keeps a reader for long.
+    pub fn can_run_on_for(&self, next: &Self) -> bool {
+        let is_followed =
+            self.span.zip(next.span).is_some_and(|((_, end), (start, _))| end == start);
+        self.shape.ticks_down
+            && self.shape == next.shape
+            && self.stage == Stage::Running
+            && !self.has_run_on
+            && !next.is_hurried
+            && next.stage == Stage::Asked
+            && is_followed
+    }
+
+    pub fn run_on(&mut self) {
+        self.has_run_on = true;
+        self.span = self.span.map(|(start, end)| (start, end + BEAT));
     }
 
     /// When it leaves its stage, if no frame makes it.

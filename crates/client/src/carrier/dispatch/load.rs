@@ -11,7 +11,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use shelf_circuit::mux::{HEADER_BYTES, MessageId, REFUSED};
+use shelf_circuit::{
+    BEAT,
+    mux::{HEADER_BYTES, MessageId, REFUSED},
+};
 use shelf_format::{BLOCK_BYTES, STRIPE_DATA_BYTES};
 use shelf_net::{
     lane::{Direction, Lane, UPLOAD_LEAD},
@@ -235,7 +238,10 @@ impl Load {
     /// Whether one more read would begin to come before its tail ends. Otherwise the holders would
     /// serve it for nothing.
     pub fn has_time_for_read(&self, flow: &FlowState, now: Instant) -> bool {
-        let left = self.pipe.dries_at.and_then(|at| at.checked_duration_since(now));
+        // A visit's tail that has not been handed over in time runs on, since the next has failed.
+        let runs_on = self.lane.is_spare() && now > self.pipe.retire_at + timing::LINK_ROUND_TRIP;
+        let dries_at = self.pipe.dries_at.map(|at| at + BEAT * u32::from(runs_on));
+        let left = dries_at.and_then(|at| at.checked_duration_since(now));
         left.map(|left| left + self.lane.tick() * 2).is_none_or(|left| {
             left > self.lag
                 && self.backlog(flow, now) < self.lane.circuit_bytes_in(Direction::Down, left)
