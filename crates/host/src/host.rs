@@ -30,6 +30,8 @@ pub const OTHER_VERSION: &[u8] =
 const _: () = assert!(OTHER_VERSION[OTHER_VERSION.len() - 7] == b'0' + LINKS_VERSION);
 /// Larger than a batch of a reader's link, a warm link or an idle one.
 pub const FAST_BATCH_BYTES: usize = 4096;
+/// What a new TCP connection sends before it waits for an answer. Linux begins with ten segments.
+pub const FIRST_WINDOW_BYTES: usize = 14_480;
 
 const UNREAD_BYTES_MAX: u64 = 1 << 16;
 

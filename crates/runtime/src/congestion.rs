@@ -20,7 +20,8 @@ const RENEW_AFTER: Duration = Duration::from_secs(4);
 ///
 /// Every 10 s it all but stops for 0.2 s and a round trip, to drain the queue that it may have
 /// built. A link has too little slack to make that up before the next time. Starting BBR afresh
-/// keeps the window, and restarts that clock.
+/// keeps the window, and restarts that clock. It also sets the pace by the window, so a block that
+/// follows a silence leaves in 15 ms, and not 45.
 pub(super) struct Renewal {
     due: Instant,
 }
@@ -31,7 +32,7 @@ impl Renewal {
         choose(tcp, "bbr").ok().map(|()| Self { due: Instant::now() + RENEW_AFTER })
     }
 
-    /// Call it before each batch. A link that is behind may have built a queue, so it is left to BBR.
+    /// Call it before each batch or block. A link that is behind may have built a queue, so it is left to BBR.
     pub(super) fn tick(&mut self, tcp: &TcpStream, now: Instant) {
         if now >= self.due && !window::has_unsent_bytes(tcp) {
             self.due = now + RENEW_AFTER;

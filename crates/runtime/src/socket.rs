@@ -9,7 +9,7 @@ use std::{
 };
 
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
-use shelf_net::host::{FAST_BATCH_BYTES, Stream};
+use shelf_net::host::{FAST_BATCH_BYTES, FIRST_WINDOW_BYTES, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -182,11 +182,15 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { tcp, traffic, tab, held, blocked, .. } = &mut *self;
+        let Self { tcp, traffic, tab, held, blocked, bbr, .. } = &mut *self;
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let bytes = bufs.iter().map(|it| it.len()).sum();
         if let Some(tab) = tab {
-            ready!(tab.poll_write(cx, bufs.iter().map(|it| it.len()).sum()))?;
+            ready!(tab.poll_write(cx, bytes))?;
             tab.audit(tcp);
+        }
+        if let Some(bbr) = bbr.as_mut().filter(|_| bytes > FIRST_WINDOW_BYTES) {
+            bbr.tick(tcp, Instant::now());
         }
         let written = match held.as_deref_mut() {
             None => Pin::new(tcp).poll_write_vectored(cx, bufs),

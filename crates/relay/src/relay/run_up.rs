@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use shelf_net::{
+    host::FIRST_WINDOW_BYTES,
     lane::{Direction, Lane},
     link::schedule::Beat,
 };
@@ -18,8 +19,6 @@ const TICK: Duration = Duration::from_millis(100);
 /// Each has the size of a tail's cells in a [`TICK`]. A window grows only to twice what it has carried,
 /// so smaller ones would leave it no margin.
 const BATCHES: u32 = 2;
-/// Linux begins with ten segments. A tail that brings less in each [`TICK`] needs no run-up.
-const FIRST_WINDOW_BYTES: usize = 14_480;
 
 /// What is left of one link's run-up.
 pub struct RunUp {
@@ -29,7 +28,7 @@ pub struct RunUp {
 }
 
 impl RunUp {
-    /// `None` on a lane that needs none. Steady lanes keep their links.
+    /// `None` on a lane that fits the first window in each [`TICK`]. Steady lanes keep their links.
     pub fn new(lane: Lane, headroom: Headroom) -> Option<Self> {
         let bytes = lane.cell_bytes(Direction::Down, 1) * lane.ticks_in(TICK) as usize;
         let beat = Beat { tick: TICK, bytes };
