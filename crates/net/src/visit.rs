@@ -137,6 +137,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "B5601:")]
+    fn known_bug_b5601_some_visits_are_on_each_step_at_every_moment() {
+        // Visits count from marks, so a step that is shorter than a mark is empty for the rest of it.
+        let ends = Vec::from_iter(steps(Lane::Reader).map(|step| step.until));
+        assert!(ends.windows(2).all(|it| it[1] - it[0] >= MARK), "B5601: {ends:?}");
+    }
+
+    #[test]
     fn each_step_fits_its_line_beside_the_steady_link() {
         for (step, bits) in steps(Lane::Reader).zip([10e6, 4e6, 1.5e6, 0.8e6]) {
             let rate = [step.lane, Lane::Reader].map(|it| it.link_rate(Direction::Down));
