@@ -29,7 +29,7 @@ const CALL_CONNECTIONS_MAX: usize = 8192;
 
 /// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
 const BLOCK_CALLS: [RangeInclusive<u8>; 8] =
-    [10..=19, 50..=59, 60..=69, 70..=79, 103..=103, 115..=116, 131..=131, 213..=220];
+    [10..=19, 50..=59, 60..=69, 70..=79, 103..=103, 115..=116, 131..=131, 213..=221];
 /// A guard hands in the blocks that it held before, and says whether it has any left.
 const DRAIN: u8 = 57;
 const DRAINED: u8 = 58;

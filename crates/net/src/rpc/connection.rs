@@ -9,7 +9,7 @@ use tokio::{
 };
 
 use super::{
-    CALLS_PER_CONNECTION_MAX, CallError, IDLE_MAX, STALL_MAX,
+    CALLS_PER_CONNECTION_MAX, CallError, IDLE_MAX, KEPT_IDLE_MAX, STALL_MAX,
     arrival::{Stopwatch, Timed},
     frame::{self, Frame, Outbox},
 };
@@ -137,12 +137,12 @@ impl Connection {
         }
     }
 
-    /// Counts as a use, and pings often enough that neither end finds the connection idle.
+    /// Counts as a use, and pings often enough that the other end does not find it idle.
     pub fn keep_open(&self) {
         let since = self.kept_since().unwrap_or_else(Instant::now);
         let mut state = self.state.lock();
         state.kept = since..Instant::now() + KEPT_FOR;
-        if !state.health.proven || state.used_at.elapsed() >= IDLE_MAX * 3 / 4 {
+        if !state.health.proven || state.used_at.elapsed() >= KEPT_IDLE_MAX {
             state.used_at = Instant::now();
             drop(state);
             self.ping();
@@ -272,7 +272,8 @@ impl Connection {
     /// Pings a quiet peer, and ends a connection that is stalled or idle.
     async fn watch(&self) -> io::Result<()> {
         loop {
-            let idle_until = self.idle_since().unwrap_or_else(Instant::now) + IDLE_MAX;
+            let used_at = self.idle_since().unwrap_or_else(Instant::now);
+            let idle_until = used_at.max(self.state.lock().kept.end) + IDLE_MAX;
             if idle_until <= Instant::now() {
                 return Ok(());
             }

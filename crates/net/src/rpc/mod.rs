@@ -22,6 +22,8 @@ pub use shelf_host::CallError;
 pub const CALLS_PER_CONNECTION_MAX: usize = 256;
 /// A caller closes a connection that it has not used for this long.
 const IDLE_MAX: Duration = Duration::from_secs(60);
+/// One that is kept open is pinged after this long. The other end waits three times [`IDLE_MAX`].
+const KEPT_IDLE_MAX: Duration = Duration::from_secs(150);
 /// Either end gives up a connection on which the other has owed it progress for this long.
 const STALL_MAX: Duration = Duration::from_secs(15);
 

@@ -79,6 +79,11 @@ impl Throttle {
         self.0.as_ref().map_or(Duration::ZERO, |it| it.bucket().time_for(bytes))
     }
 
+    /// Whether `bytes` could be sent now, with no wait.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.0.as_ref().is_none_or(|it| it.bucket().available(Instant::now()) >= bytes)
+    }
+
     /// Waits, in the order of asking, until `bytes` can be sent at once.
     ///
     /// A call that waits inside its connection holds up pings, and makes its peer look slow.

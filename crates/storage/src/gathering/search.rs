@@ -9,6 +9,7 @@ use shelf_net::{
     placement::{self, COPIES, Placement},
     roster::Roster,
     rpc::{Dial, SignOfLife},
+    trace,
 };
 use shelf_node::displaced;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -44,6 +45,7 @@ pub struct Search<'a> {
     roster: Arc<Roster>,
     address: BlockAddress,
     position: u64,
+    began: Instant,
     /// Only for clients' reads.
     cache: Option<&'a Arc<Cache>>,
     /// Ranks below this have been asked or put off.
@@ -80,6 +82,7 @@ impl<'a> Search<'a> {
             roster: gatherer.node.directory.current(),
             address,
             position: address.position(),
+            began: Instant::now(),
             cache,
             depth: 0,
             put_off: Vec::new(),
@@ -98,9 +101,12 @@ impl<'a> Search<'a> {
         let mut holders = self.widen(COPIES);
         spread_load(&mut holders, |it| it.ease, self.gatherer.node.host.random::<1>()[0]);
         // Our own copy takes nobody's bandwidth.
-        let Gatherer { node, stats, .. } = self.gatherer;
+        let Gatherer { node, stats, peers } = self.gatherer;
         let is_free = |id| id == node.id && node.limits.bandwidth.is_some();
-        holders.sort_by_cached_key(|it| (!is_free(it.contact.id), stats.is_late(&it.contact.id)));
+        let is_cold = |id: &_| self.cache.is_some() && !peers.is_warm(id);
+        holders.sort_by_cached_key(|Holder { contact: Contact { id, .. }, .. }| {
+            (!is_free(*id), stats.is_late(id), is_cold(id))
+        });
         let began = Instant::now();
         let end = began + if stats.is_crowded() { INSIST_IN_A_CROWD_FOR } else { INSIST_FOR };
         loop {
@@ -349,6 +355,7 @@ impl<'a> Search<'a> {
     fn ask(&mut self, holder: Holder) {
         let (gatherer, cache, address, to) =
             (self.gatherer, self.cache, self.address, holder.contact);
+        let began = self.began;
         let must_mimic_dial = cache.is_some() && self.dial(&holder).is_none();
         let get = async move {
             if must_mimic_dial {
@@ -356,10 +363,15 @@ impl<'a> Search<'a> {
                 let longest = gatherer.stats.latency.patience(false);
                 let _ = timeout(longest, gatherer.peers.mimic_dial(&to.id)).await;
             }
-            match cache {
+            let asked = Instant::now();
+            let loaded = match cache {
                 Some(cache) => cache.get(gatherer, &to, address).await,
                 None => gatherer.timed(&to, gatherer.load(&to, address).map_ok(|it| it.0)).await,
+            };
+            if cache.is_some() && loaded.is_ok() {
+                trace!("block {} {}", (asked - began).as_millis(), asked.elapsed().as_millis());
             }
+            loaded
         };
         self.awaited.push(holder);
         self.replies.push(get.map(move |loaded| (holder, loaded)).boxed());

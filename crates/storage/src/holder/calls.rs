@@ -68,6 +68,11 @@ pub struct Has {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holdings(pub Vec<BlockAddress>);
 
+/// Asks for a block's worth of padding, which leaves TCP's window as a real block would.
+/// A holder whose bandwidth is in use sends none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenWindow;
+
 /// A [`Has`] that also waits for the holder's bandwidth, or is refused, as a [`Get`] would be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MimicGet {
@@ -150,6 +155,11 @@ impl Call for Has {
 impl Call for Holdings {
     const KIND: u8 = 78;
     type Reply = Vec<Held>;
+}
+
+impl Call for OpenWindow {
+    const KIND: u8 = 221;
+    type Reply = Vec<u8>;
 }
 
 impl Call for MimicGet {

@@ -2,9 +2,10 @@
 
 use std::{future::ready, sync::Arc};
 
-use shelf_format::{Block, BlockAddress, COLUMNS, CheckedBlock, StripeName};
+use shelf_format::{BLOCK_BYTES, Block, BlockAddress, COLUMNS, CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
+    host::FIRST_WINDOW_BYTES,
     identity::ServerId,
     permit::{Action, Permit},
     receipt::{Receipt, Stage},
@@ -18,7 +19,8 @@ use super::{
     Holder, Space,
     calls::{
         Abandon, AskToWriteBack, Confirm, FreeRoom, Get, HOLDINGS_MAX, Has, Held, Holdings,
-        MimicGet, PickRandomizers, Put, RANDOMIZERS_MAX, Reason, ReserveRoom, SignedFreeRoom,
+        MimicGet, OpenWindow, PickRandomizers, Put, RANDOMIZERS_MAX, Reason, ReserveRoom,
+        SignedFreeRoom,
     },
     shares::DiskWork,
 };
@@ -36,6 +38,8 @@ impl Holder {
         router.route_unless_busy::<MimicGet, _>(move |peer, call| {
             holder.clone().mimic_get(peer, call)
         });
+        let holder = self.clone();
+        router.route::<OpenWindow>(move |_, OpenWindow| ready(holder.padding()));
         let holder = self.clone();
         router.route::<Put>(move |peer, call| holder.clone().put(peer, call));
         let holder = self.clone();
@@ -63,6 +67,11 @@ impl Holder {
             holder.abandon(call);
             ready(())
         });
+    }
+
+    fn padding(&self) -> Vec<u8> {
+        let is_free = self.node.throttle.has_room_for(FIRST_WINDOW_BYTES);
+        vec![0; if is_free { BLOCK_BYTES } else { 0 }]
     }
 
     async fn get(

@@ -1,10 +1,17 @@
 //! Reads in a fleet so large that the courier is connected to few of its holders.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::join_all;
 use shelf_format::{DATA_COLUMNS, Stripe};
 use shelf_net::placement::COPIES;
+use shelf_server::courier::REPLY_STEP;
 use shelf_sim::{Conditions, World, world::Tap};
 use tokio::time::sleep;
 
@@ -93,4 +100,30 @@ fn cold_reads_among_3000_servers() {
         let at = [50, 90, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
         println!("{name}: p50, p90 and worst {at:?}");
     }
+}
+
+#[test]
+fn a_courier_with_a_circuit_soon_gets_any_block_in_one_round_trip_for_few_bytes() {
+    World::run(3, async |world| {
+        let _slow_start = world.slow_start();
+        let fleet = Fleet::new(&world, 600, ROUND_TRIP);
+        let stripes = fleet.publish(1).await;
+        let courier = &fleet.seats.last().unwrap();
+        courier.node.circuits.set(1);
+        sleep(Duration::from_secs(120)).await;
+        courier.node.circuits.set(0);
+
+        let (bytes, quiet) = (Arc::new(AtomicUsize::new(0)), 600);
+        let counted = bytes.clone();
+        let tap = world.tap(move |packet| _ = counted.fetch_add(packet.bytes.len(), Relaxed));
+        sleep(Duration::from_secs(quiet)).await;
+        drop(tap);
+        // A ping and its reply have 18 bytes, before TLS.
+        assert!(bytes.load(Relaxed) <= 400 * 18 * quiet as usize / 150, "{bytes:?}");
+
+        for column in 0..DATA_COLUMNS as u8 {
+            let took = fleet.read(&stripes[0], column).await.unwrap();
+            assert!(took <= ROUND_TRIP + REPLY_STEP, "{took:?}");
+        }
+    });
 }

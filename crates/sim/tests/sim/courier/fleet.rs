@@ -29,7 +29,9 @@ use shelf_server::{
     courier::Courier,
     holder::{
         Holder,
-        calls::{AskToWriteBack, Confirm, Get, Has, Holdings, MimicGet, PickRandomizers, Put},
+        calls::{
+            AskToWriteBack, Confirm, Get, Has, Holdings, MimicGet, OpenWindow, PickRandomizers, Put,
+        },
     },
 };
 use shelf_sim::{
@@ -253,6 +255,7 @@ impl Seat {
             },
         );
         self.pass_on::<AskToWriteBack>(&mut front, |_, _| None, |_, _| ());
+        self.pass_on::<OpenWindow>(&mut front, |_, _| None, |_, _| ());
         self.pass_on::<Holdings>(&mut front, |_, _| None, |_, _| ());
         self.pass_on::<Confirm>(&mut front, |_, _| None, |_, _| ());
         fn count_get<C: Call>(watch: &Watch, _: &C) -> Option<C::Reply> {

@@ -3,9 +3,15 @@
 //! On any other connection each read must wait as long as a handshake, or its time would show
 //! whether an earlier read had opened it (R10).
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use shelf_net::{
+    host::Pool,
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
     roster::House,
@@ -14,11 +20,19 @@ use shelf_net::{
 use shelf_node::Node;
 use tokio::time::sleep;
 
+use super::REPLY_STEP;
+use crate::{gathering::gather::READ_CALL_MAX, holder::calls::OpenWindow};
+
 const ROUND: Duration = Duration::from_secs(2);
-/// The cost follows the circuits, busy or idle, so that a large fleet with few readers stays cheap.
-const HOLDERS_PER_CIRCUIT: usize = 4;
+/// What each circuit adds to the set in a round, busy or idle. So a fleet that has readers keeps
+/// every holder, and a large one with next to none stays cheap (journal/warm-holders.md).
+const HOLDERS_PER_CIRCUIT: f64 = 8.0;
+/// With no circuit, the set shrinks to about a third in this time.
+const MEMORY: Duration = Duration::from_secs(3600);
 /// So few cost next to nothing, and spare a fleet of under 100 servers every handshake.
 const HOLDERS_MIN: usize = 64;
+/// The bytes a second that a courier needs for each holder, so that pings take under 2% of them.
+const BANDWIDTH_PER_HOLDER: u64 = 100;
 /// So many holders join or rejoin the set in turn, connected or not. If the connections that reads
 /// have opened joined it sooner, reply times would show which those are (R10).
 const DIALS_PER_ROUND: usize = 64;
@@ -26,17 +40,51 @@ const DIALS_PER_ROUND: usize = 64;
 const PAUSE_ROUNDS_MAX: u64 = 32;
 
 pub async fn keep_warm(node: Arc<Node>) {
-    let mut dials = Dials::default();
+    let mut dials = Dials { lateness: node.id.as_bytes()[0], ..Dials::default() };
+    let mut earned = Earned::default();
+    let mut were_warm = BTreeSet::new();
     loop {
         if node.house() == Some(House::Courier) {
-            let earned = node.circuits.get() as usize * HOLDERS_PER_CIRCUIT;
-            let holders = first_holders(&node, earned.clamp(HOLDERS_MIN, CONNECTIONS_MAX));
+            earned.add_round(node.circuits.get());
+            let holders = first_holders(&node, earned.holders(node.limits.bandwidth));
             let (warm, cold): (Vec<_>, _) =
                 holders.into_iter().partition(|it| node.peers.is_warm(&it.id));
             let due = dials.next_round(cold);
             warm.iter().chain(&due).for_each(|holder| node.peers.keep_open(holder));
+
+            let newly_warm = warm.iter().filter(|it| !were_warm.contains(&it.id));
+            newly_warm.for_each(|holder| open_window(&node, *holder));
+            were_warm = warm.iter().map(|it| it.id).collect();
         }
         sleep(ROUND).await;
+    }
+}
+
+/// Spares the first block from `holder` a round trip, which would also show that it is the first.
+fn open_window(node: &Node, holder: Contact) {
+    // A handshake takes two round trips, and one that is shorter than a step is rounded away.
+    if node.peers.dial_time(&holder.id).is_some_and(|it| it > 2 * REPLY_STEP) {
+        let peers = node.peers.clone();
+        node.host.spawn(Pool::Work, async move {
+            let _ = peers.call(&holder, &OpenWindow, READ_CALL_MAX).await;
+        });
+    }
+}
+
+/// How many holders a courier's circuits have lately earned.
+#[derive(Default)]
+struct Earned(f64);
+
+impl Earned {
+    fn add_round(&mut self, circuits: i64) {
+        let left = self.0 * (1.0 - ROUND.div_duration_f64(MEMORY));
+        // The margin keeps a full set whole from one circuit to the next.
+        self.0 = (left + circuits as f64 * HOLDERS_PER_CIRCUIT).min(2.0 * CONNECTIONS_MAX as f64);
+    }
+
+    fn holders(&self, bandwidth: Option<u64>) -> usize {
+        let affordable = bandwidth.map_or(usize::MAX, |it| (it / BANDWIDTH_PER_HOLDER) as usize);
+        (self.0 as usize).min(affordable).clamp(HOLDERS_MIN, CONNECTIONS_MAX)
     }
 }
 
@@ -44,6 +92,8 @@ pub async fn keep_warm(node: Arc<Node>) {
 #[derive(Default)]
 struct Dials {
     round: u64,
+    /// Pauses are longer by so many 256ths, or all couriers would dial a holder that returns at once.
+    lateness: u8,
     /// For each that has been dialled: the round of its last dial, and the pause that follows it.
     tried: BTreeMap<ServerId, (u64, u64)>,
 }
@@ -55,9 +105,8 @@ impl Dials {
         let (earlier, mut due) = (mem::take(&mut self.tried), Vec::new());
         for holder in cold {
             let last = earlier.get(&holder.id).copied();
-            if due.len() < DIALS_PER_ROUND
-                && last.is_none_or(|(at, pause)| self.round >= at + pause)
-            {
+            let due_at = |(at, pause)| at + pause + pause * u64::from(self.lateness) / 256;
+            if due.len() < DIALS_PER_ROUND && last.is_none_or(|it| self.round >= due_at(it)) {
                 let pause = last.map_or(1, |(_, pause)| PAUSE_ROUNDS_MAX.min(2 * pause));
                 self.tried.insert(holder.id, (self.round, pause));
                 due.push(holder);
@@ -110,6 +159,20 @@ mod tests {
         assert_eq!(Vec::from_iter(rounds), [0, 1, 3, 7, 15, 31, 63, 95]);
         dials.next_round(Vec::new());
         assert_eq!(dials.next_round(holders(1)), holders(1));
+    }
+
+    #[test]
+    fn one_circuit_earns_every_holder_within_minutes_and_keeps_them_through_a_lull() {
+        let mut earned = Earned::default();
+        let mut after = |minutes, circuits| {
+            (0..minutes * 30).for_each(|_| earned.add_round(circuits));
+            [None, Some(40_000)].map(|bandwidth| earned.holders(bandwidth).min(2000))
+        };
+        assert_eq!(after(60, 0), [HOLDERS_MIN; 2]);
+        assert_eq!(after(10, 1), [2000, 400]);
+        after(60, 1);
+        assert_eq!(after(60, 0), [2000, 400]);
+        assert_eq!(after(300, 0), [HOLDERS_MIN; 2]);
     }
 
     #[test]
