@@ -1,6 +1,7 @@
 //! A client's first minutes: how fast they are, and who gets them.
 
 mod busy_clients;
+mod congestion;
 mod granting;
 mod greedy_legs;
 mod holders;
