@@ -1,9 +1,20 @@
-# B5341: after a home is restored, a redacted file's key can confirm what was taken out (open)
+# B5341: after a home was restored, a redacted file's key could confirm what was taken out (in part)
 
 **Found by** a model tester, on real processes. A backup was made during a publish, which went further and was stopped. A name that had gone up was blanked, the home restored, and the publish repeated. With the new key and the holders' disks, four guesses confirmed the name.
 
-**Cause, from reading.** A checkpoint is taken for the whole list of what was sent, and nothing tells a restored one from the latest. A file's key gives its salt away. A folder's does not.
+**Cause.** A checkpoint was taken for the whole list of what was sent, and nothing told a restored one from the latest. A file's key gives its salt away.
 
-**To try.** Note the whole source's hash before the first upload, and start afresh if both that and the checkpoint file's identity have changed. A rolled-back snapshot would still pass. Giving each piece of a file its own salt, as a tree has, would end it, but is a new format. No fix has been tried.
+| Option | Outcome |
+|---|---|
+| Start afresh after any edit | Ends it, snapshots too. But an edit of what has not gone up would be paid for twice, which `paying::an_editors_new_file_…` forbids |
+| Note the whole source's hash, and demand it of a copy | Misses a source that was edited, sent further, and put back |
+| A salt for each piece of a file, as a tree has | Ends it, but is a new format |
+| **Tell a copy by the disk's time of last change, and then demand a source that has not changed since** | Chosen. No program can set that time, on the checkpoint or on the source |
 
-**Test.** `passes::paying::changes::known_bug_b5341_…`.
+**Fix.** A stamp beside each checkpoint says which file it is, and when it last changed. A checkpoint that does not fit its stamp is a copy, and stays one.
+
+**Cost.** One small write for each record. After a home is restored or moved, a source that was touched or renamed is paid for again.
+
+**What remains.** A snapshot of the whole disk that is rolled back leaves no trace, and a checkpoint from before 0.9 has no stamp. Nor can a home on FAT tell.
+
+**Tests.** End to end, `paying::b5341_…`. For a snapshot, `passes::paying::changes::known_bug_b5341_…` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Fix.** Such a checkpoint goes on with another index only if no file or folder of the source has changed since the checkpoint was created. Where the disk keeps no time of creation, it starts afresh.
 
-**What remains.** An edit that puts the file's time back, or a home that was restored after the edit, still passes. The key then shows nothing of the old load, since each piece of a tree has its own salt.
+**Second fix.** An edit that put the file's time back still passed. The time of last change, which no program can set, must now be older than the checkpoint's too. A checkpoint that was copied with its times starts afresh.
+
+**What remains.** A backup from before 0.9 that is restored with new times, after the edit, is the rest of [B5341](b5341-a-restored-home-keeps-the-salt.md). The key shows nothing of the old load, since each piece of a tree has its own salt.
 
 **Tests.** `passes::paying::other_index`, and `b5422_…` in the SDK's `source::ticket`.

@@ -75,14 +75,14 @@ def keys_that_are_left_in_the_home_are_told_of_and_counted(desk: Desk) -> None:
     tab.shows("#question-title", "Forget 2 keys?")
     tab.click("#question-yes")
     tab.until(f"{query('#unpublished-card')}.hidden")
-    # What the listed publishes need has stayed: a checkpoint each, and one's mark.
-    assert len(list((desk.home / "saved-progress").iterdir())) == 3
+    # What the listed publishes need has stayed: a checkpoint and its stamp each, and one's mark.
+    assert len(list((desk.home / "saved-progress").iterdir())) == 5
     desk.steer("Pause")
     desk.review(notes[2])
     assert desk.confirm() == key
     tab.click(f"{NEWEST} .key button")
     tab.shows(f"{NEWEST} .key", "nobody can make it again")
-    assert len(list((desk.home / "saved-progress").iterdir())) == 1
+    assert len(list((desk.home / "saved-progress").iterdir())) == 2
 
 
 def an_old_key_takes_nothing_of_a_later_publish_with_it(desk: Desk) -> None:

@@ -92,6 +92,34 @@ fn a_source_that_has_lost_bytes_which_went_up_starts_afresh() {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b5341_a_checkpoint_from_a_backup_goes_on_only_with_a_source_that_has_not_changed() {
+    let net = Net::up("--servers 12 --capacity 94MiB");
+    let home = reporter(&net);
+    let mut video = noise(STRIPES as usize * STRIPE - 100_000, 1);
+    home.write("video", &video);
+    let mut first = under_way(&home, || home.run("publish --yes video").begin());
+    first.kill().and_then(|()| first.wait()).unwrap();
+    home.run("client stop").ok();
+    let checkpoints = home.path.join("saved-progress");
+    let backup = contents(&checkpoints);
+    // Written back in place, which is the hardest to tell from the original.
+    backup
+        .iter()
+        .for_each(|(name, it)| fs::write(checkpoints.join(name), it.as_ref().unwrap()).unwrap());
+    home.start("--lane desk").ok();
+    let quote = || home.run("publish --dry-run video").json()["cost"]["bytes"].as_u64().unwrap();
+    assert!(quote() < STRIPES * STRIPE as u64);
+
+    // It stays a copy when it grows. The original may have got as far as the last byte.
+    let mut second = under_way(&home, || home.run("publish --yes video").begin());
+    second.kill().and_then(|()| second.wait()).unwrap();
+    *video.last_mut().unwrap() ^= 1;
+    home.write("video", &video);
+    assert_eq!(quote(), STRIPES * STRIPE as u64);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_folder_that_takes_its_own_key_is_paid_for_once_and_so_is_one_that_an_app_publishes() {
     let net = Net::up("--servers 12 --capacity 94MiB");
     let home = reporter(&net);

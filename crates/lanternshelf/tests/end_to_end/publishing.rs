@@ -136,7 +136,8 @@ fn a_file_that_is_redacted_during_the_upload_holds_back_the_key() {
     // The checkpoint gets its first record once the folder's start has been read.
     eventually("the upload starts", || {
         let checkpoints = client.path.join("saved-progress").read_dir().into_iter().flatten();
-        checkpoints.flatten().any(|file| file.metadata().is_ok_and(|file| file.len() > 0))
+        let mut checkpoints = checkpoints.flatten().filter(|it| it.path().extension().is_none());
+        checkpoints.any(|file| file.metadata().is_ok_and(|file| file.len() > 0))
     });
     client.write("leak/a-names.txt", "the source is [redacted]");
     let output = publish.wait_with_output().unwrap();

@@ -85,8 +85,11 @@ fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
     let (client, before) = (net.publisher("--lane desk"), stripes());
     let bytes = noise(8 * STRIPE_DATA_BYTES + 1000, 2);
     client.write("video", &bytes);
-    let notes =
-        || contents(&client.path.join("saved-progress")).into_values().flatten().flatten().count();
+    let notes = || {
+        let mut files = contents(&client.path.join("saved-progress"));
+        files.retain(|name, _| name.extension().is_none());
+        files.into_values().flatten().flatten().count()
+    };
 
     let publish = client.run("publish --yes video").begin();
     eventually("the transfer gets that far", || stripes() >= before + 2);

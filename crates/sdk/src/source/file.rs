@@ -36,7 +36,7 @@ pub(super) fn origin(created: NonZeroU64, number: u64) -> Origin {
 }
 
 /// In nanoseconds. `None` unless the disk keeps a time of creation to under a millisecond.
-pub(super) fn created(found: &Metadata) -> Option<NonZeroU64> {
+pub(crate) fn created(found: &Metadata) -> Option<NonZeroU64> {
     let created = found.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
     NonZeroU64::new(created.as_nanos().try_into().ok()?).filter(|it| it.get() % 1_000_000 != 0)
 }

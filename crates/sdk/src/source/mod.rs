@@ -33,6 +33,7 @@ use std::{
 pub use error::SourceError;
 pub use excludes::Excludes;
 use file::Snapshot;
+pub(crate) use file::created;
 pub use held::{HeldPipe, tokens_max};
 pub(crate) use packed::no_worker;
 use parking_lot::Mutex;

@@ -3,12 +3,16 @@
 //! The ticket comes of what only this disk knows of the source, so once that is deleted nobody can
 //! work the ticket out again, not even from the published file.
 
-use std::{collections::BTreeSet, io, path::PathBuf, time::SystemTime};
+use std::{collections::BTreeSet, fs::Metadata, io, path::Path, time::SystemTime};
 
 use shelf_client::{Likeness, Rehearsal, Reuse, Ticket};
+use shelf_runtime::disk::touched;
 
 use super::{Source, SourceError, Survey, file::Snapshot};
-use crate::{checkpoint, home::Home};
+use crate::{
+    checkpoint::{self, Past},
+    home::Home,
+};
 
 /// Which files' times and numbers are in a ticket that names one state of a source.
 #[derive(Clone, Copy, PartialEq)]
@@ -72,7 +76,7 @@ impl Source {
         self.build_index(home)?;
         let reuse_under = |ticket: Option<Ticket>| {
             let saved = checkpoint::peek(home, &ticket?)?;
-            Some(self.reuse_of(&saved, checkpoint::begun_at(home, &ticket?)))
+            Some(self.reuse_of(&saved, checkpoint::past(home, &ticket?)))
         };
         if let Some(own) = reuse_under(self.ticket()) {
             return own;
@@ -100,12 +104,17 @@ impl Source {
         let its_own = successor.ticket().filter(|it| *it != ticket)?;
         // What 0.5 began does not say what it has sent.
         let can_go_on = self.earlier_ticket.get().is_none()
-            && successor.reuse_of(&saved, checkpoint::begun_at(home, &ticket)).ok()?
-                != Reuse::Nothing;
+            && successor.reuse_of(&saved, checkpoint::past(home, &ticket)).ok()? != Reuse::Nothing;
         can_go_on.then_some(its_own)
     }
 
-    fn reuse_of(&self, saved: &[u8], begun_at: Option<SystemTime>) -> Result<Reuse, SourceError> {
+    fn reuse_of(&self, saved: &[u8], past: Past) -> Result<Reuse, SourceError> {
+        // More may have gone up than a copy lists, and any edit may have been in that.
+        // Where the ticket names one state of the source, there was no edit.
+        let is_exact = self.earlier_ticket.get().is_some() || self.lasting_ticket().is_none();
+        if !is_exact && past.copied_at.is_some_and(|it| !self.is_untouched_since(it)) {
+            return Ok(Reuse::Nothing);
+        }
         let likeness = self.likeness_to(saved)?;
         if !likeness.needs_rehearsal() {
             return Ok(likeness.reuse());
@@ -125,15 +134,27 @@ impl Source {
             rehearsal.push(part);
             Ok(())
         })?;
-        Ok(rehearsal.finish(|| begun_at.is_some_and(|it| self.is_untouched_since(it))))
+        let is_untouched =
+            |(begun, last)| self.is_older_than(begun) && self.is_untouched_since(last);
+        Ok(rehearsal.finish(|| past.span.is_some_and(is_untouched)))
     }
 
-    /// Whether a folder and all in it were last changed before `time`. A new name changes its folder.
-    fn is_untouched_since(&self, time: SystemTime) -> bool {
-        let Some(survey) = self.folder() else { return false };
-        let entries = (0..survey.manifest.entries().len()).map(|it| survey.path(&self.path, it));
-        let changed = |path: PathBuf| path.metadata().and_then(|it| it.modified());
-        entries.chain([self.path.clone()]).all(|path| changed(path).is_ok_and(|it| it < time))
+    /// Whether the source and all in it were last written before `time`. A new name changes its folder.
+    fn is_older_than(&self, time: SystemTime) -> bool {
+        self.has_only_entries(|_, found| found.modified().is_ok_and(|it| it < time))
+    }
+
+    /// The same by the time that no program can set back. A new name or mode changes that too.
+    fn is_untouched_since(&self, time: i64) -> bool {
+        self.has_only_entries(|path, found| touched(path, found) <= time)
+    }
+
+    fn has_only_entries(&self, is_fit: impl Fn(&Path, &Metadata) -> bool) -> bool {
+        let inside = self.folder().into_iter().flat_map(|survey| {
+            (0..survey.manifest.entries().len()).map(|it| survey.path(&self.path, it))
+        });
+        let mut paths = inside.chain([self.path.clone()]);
+        paths.all(|path| path.metadata().is_ok_and(|found| is_fit(&path, &found)))
     }
 
     fn likeness_to(&self, saved: &[u8]) -> Result<Likeness, SourceError> {
@@ -267,7 +288,7 @@ mod tests {
         let length = (sent.len() as u64).to_be_bytes();
         let note = [&tag[..16], &length, blake3::hash(&sent).as_bytes()].concat();
         let saved = [record(&[4], 9), record(&note, 0), record(&[1; 16], 9)].concat();
-        assert_eq!(new.reuse_of(&saved, None).unwrap(), Reuse::ALL);
+        assert_eq!(new.reuse_of(&saved, Past::default()).unwrap(), Reuse::ALL);
         assert_eq!(stream(&new), sent);
     }
 
@@ -282,10 +303,28 @@ mod tests {
         let date = |path, number| fs::File::open(path).unwrap().set_modified(day(number)).unwrap();
         for changed in &paths {
             paths.iter().for_each(|path| date(path, 1));
-            assert!(source.is_untouched_since(day(2)));
+            assert!(source.is_older_than(day(2)));
             date(changed, 3);
-            assert!(!source.is_untouched_since(day(2)), "{changed:?}");
+            assert!(!source.is_older_than(day(2)), "{changed:?}");
         }
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn b5422_an_edit_that_puts_the_files_time_back_is_seen() {
+        let folder = tempfile::tempdir().unwrap();
+        let memo = folder.path().join("memo");
+        fs::write(&memo, "text").unwrap();
+        let (source, before) =
+            (Source::survey(folder.path(), false).unwrap(), memo.metadata().unwrap());
+        let last = touched(&memo, &before);
+        assert!(source.is_untouched_since(last));
+        // The disk's clock moves in steps.
+        while touched(&memo, &memo.metadata().unwrap()) == last {
+            fs::write(&memo, "XXXX").unwrap();
+            fs::File::open(&memo).unwrap().set_modified(before.modified().unwrap()).unwrap();
+        }
+        assert!(!source.is_untouched_since(last));
     }
 
     #[test]

@@ -68,6 +68,7 @@ fn a_publish_whose_credit_has_gone_since_its_quote_pays_nothing() {
     });
 }
 
+/// As after a snapshot of the whole disk is rolled back, which leaves no trace on the file.
 #[test]
 #[should_panic(expected = "B5341:")]
 fn known_bug_b5341_a_checkpoint_from_a_backup_does_not_resume_what_was_redacted_since() {

@@ -3,6 +3,8 @@
 //! Anyone with the content can read the notes as the transfer writes them, and a published file is
 //! public. So they are encrypted again under the source's ticket, which is not kept.
 
+mod stamp;
+
 use std::{
     fs,
     io::{self, Read},
@@ -93,11 +95,14 @@ impl Checkpoints for Journals {
                 process::ensure_claimed(&self.folder)?;
                 files::create_private_dir(&self.folder).map_err(io::Error::other)?;
                 private_options().create(true).append(true).open(&journal.path)?;
+                journal.note_stamp(self.guards_tokens)?;
                 disk::flush_folder(&self.folder)?;
             }
-            journal.append(bytes, self.guards_tokens)?;
-            let _ = date_no_earlier(&journal.path, self.directory.signed_at());
-            Ok(())
+            journal.stamping(|| {
+                journal.append(bytes, self.guards_tokens)?;
+                let _ = date_no_earlier(&journal.path, self.directory.signed_at());
+                Ok(())
+            })
         };
         self.if_it_matters(append())
     }
@@ -138,7 +143,7 @@ impl Journal {
         file.read_to_end(&mut stored)?;
         let (text, whole_bytes) = self.open(&stored);
         if whole_bytes < stored.len() {
-            file.set_len(whole_bytes as u64)?;
+            self.stamping(|| file.set_len(whole_bytes as u64))?;
         }
         Ok(text)
     }
@@ -154,10 +159,13 @@ impl Journal {
     }
 
     fn append(&self, text: &[u8], flushes: bool) -> io::Result<()> {
+        files::append(&self.path, &self.seal_record(text), flushes)
+    }
+
+    fn seal_record(&self, text: &[u8]) -> Vec<u8> {
         let (nonce, mut sealed) = (shelf_runtime::random::<NONCE_BYTES>(), text.to_vec());
         self.key.seal(nonce, &[VERSION], &mut sealed);
-        let record = [&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat();
-        files::append(&self.path, &record, flushes)
+        [&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat()
     }
 }
 
@@ -172,10 +180,25 @@ pub(crate) fn peek(home: &Home, ticket: &Ticket) -> Option<Vec<u8>> {
     Some(journal.open(&fs::read(&journal.path).ok()?).0)
 }
 
-/// When the checkpoint under `ticket` was begun, if the disk says.
-pub(crate) fn begun_at(home: &Home, ticket: &Ticket) -> Option<SystemTime> {
-    let path = home.checkpoints_path().join(name(&*home.secret().ok()?, ticket));
-    path.metadata().ok()?.created().ok()
+/// What the disk says of a checkpoint's past. Its numbers count as [`disk::touched`] does.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Past {
+    /// When it was begun and when it last changed, if the disk says.
+    pub(crate) span: Option<(SystemTime, i64)>,
+    /// If it is a copy, when its original last changed.
+    pub(crate) copied_at: Option<i64>,
+}
+
+pub(crate) fn past(home: &Home, ticket: &Ticket) -> Past {
+    let Ok(secret) = home.secret() else { return Past::default() };
+    let journal = Journal::of(&home.checkpoints_path(), &secret, ticket);
+    let span = journal.path.metadata().ok().and_then(|found| {
+        // A copy that keeps its original's time seems to be written before it was made.
+        let begun =
+            found.created().ok().filter(|it| found.modified().is_ok_and(|last| *it <= last));
+        Some((begun?, disk::touched(&journal.path, &found)))
+    });
+    Past { span, copied_at: journal.copied_at() }
 }
 
 /// Notes that the publish with this ticket has given its key.
@@ -215,7 +238,7 @@ pub(crate) fn describe(paths: &[PathBuf]) -> Option<LeftPublishing> {
 
 /// Removes these checkpoints from their `folder`.
 pub(crate) fn remove(folder: &Path, paths: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
-    for path in paths.into_iter().flat_map(|path| [path.with_extension(FINISHED), path]) {
+    for path in paths.into_iter().flat_map(with_companions) {
         match fs::remove_file(path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
@@ -224,6 +247,10 @@ pub(crate) fn remove(folder: &Path, paths: impl IntoIterator<Item = PathBuf>) ->
     // Left empty, the folder would still show when the last publish ended.
     let _ = fs::remove_dir(folder);
     Ok(())
+}
+
+fn with_companions(path: PathBuf) -> [PathBuf; 3] {
+    [path.with_extension(FINISHED), path.with_extension(stamp::ENDING), path]
 }
 
 /// Removes the checkpoints of publishes that nobody came back to. Their age goes by the stewards'
@@ -236,7 +263,11 @@ fn expire_in(folder: &Path, signed_at: Duration) {
     let Ok(entries) = folder.read_dir() else { return };
     let now = SystemTime::now().min(SystemTime::UNIX_EPOCH + signed_at);
     let age = |it: &fs::DirEntry| now.duration_since(it.metadata().ok()?.modified().ok()?).ok();
-    let old = entries.flatten().filter(|it| age(it).is_some_and(|age| age > AGE_MAX));
+    // A stamp goes with its checkpoint, or a copy would pass for the original.
+    let is_stamp = |path: &Path| path.extension().is_some_and(|it| it == stamp::ENDING);
+    let is_needed = |path: PathBuf| is_stamp(&path) && path.with_extension("").exists();
+    let entries = entries.flatten().filter(|it| !is_needed(it.path()));
+    let old = entries.filter(|it| age(it).is_some_and(|age| age > AGE_MAX));
     let _ = remove(folder, old.map(|entry| entry.path()));
 }
 
