@@ -1,4 +1,4 @@
-//! A recording whose times are a clock's begins with a pause of years, which says when it was made.
+//! A recording whose times are a clock's begins with a pause of hours or years, which says when it was made.
 
 use super::{boxes, needed};
 use crate::{

@@ -17,8 +17,10 @@ use crate::{
 pub const ALPHA: [&[u8]; 2] =
     [b"urn:mpeg:hevc:2015:auxid:1\0", b"urn:mpeg:mpegB:cicp:systems:auxiliary:alpha\0"];
 
-/// A track that starts later than this has its times from a clock.
-pub const CLOCK_SECONDS_MIN: u64 = 24 * 60 * 60;
+/// A movie in which nothing starts before this has its times from a clock, as from the time of day.
+pub const CLOCK_SECONDS_MIN: u64 = 60;
+/// So has one track that starts this late. An edit may well begin one after some minutes.
+const TRACK_CLOCK_SECONDS_MIN: u64 = 24 * 60 * 60;
 
 /// Whether a track of picture or sound is meant to be played.
 pub fn is_switched_on(track: Input) -> Result<bool> {
@@ -53,8 +55,11 @@ pub struct Search {
     edited: BTreeMap<u64, Timeline>,
     /// How long a fragment's samples last, unless it says.
     durations: BTreeMap<u64, u64>,
-    /// The ticks of a second, for each track whose first fragment is yet to come.
-    unbegun: BTreeMap<u64, u64>,
+    /// For each track whose first fragment is yet to come: the ticks of a second, and whether that
+    /// has its first sample.
+    unbegun: BTreeMap<u64, (u64, bool)>,
+    /// The second at which each track starts.
+    starts: BTreeMap<u64, u64>,
     /// The kinds of track of which one is played.
     played: Vec<&'static str>,
 }
@@ -76,8 +81,10 @@ impl Search {
         }
     }
 
-    /// Reports what the edit lists leave out.
+    /// Reports a clock, and what the edit lists leave out.
     pub fn finish(self, scan: &mut Scan) {
+        let first = self.starts.values().min().filter(|it| **it >= CLOCK_SECONDS_MIN);
+        first.inspect(|second| report_clock(**second, scan));
         for timeline in self.edited.values() {
             if let Some(seconds) = timeline.hidden_seconds() {
                 let kind = if timeline.is_sound { "sound" } else { "picture" };
@@ -108,15 +115,27 @@ impl Search {
         } else if &handler != b"auxv" {
             report("is a further one, which most players leave out");
         }
+        self.starts.insert(number, 0);
         if let Some(mut pause) = first_pause(track)? {
             let ticks_a_second = number_after_times(needed(movie, &[b"mvhd"])?)?;
-            report_clock(pause.be(pause.len() as usize)?, ticks_a_second, scan);
+            self.delay(number, pause.be(pause.len() as usize)?, ticks_a_second, scan);
         }
         if let Ok(header) = needed(track, &[b"mdia", b"mdhd"]) {
-            self.unbegun.insert(number, number_after_times(header)?);
+            let times = needed(track, &[b"mdia", b"minf", b"stbl", b"stts"]);
+            let has_samples = times.and_then(|it| it.after(4)?.be(4)).is_ok_and(|rows| rows > 0);
+            self.unbegun.insert(number, (number_after_times(header)?, !has_samples));
         }
         self.edited.extend(Timeline::of(movie, track)?.map(|it| (number, it)));
         Ok(())
+    }
+
+    /// Notes that a track starts so much later.
+    fn delay(&mut self, track: u64, ticks: u64, ticks_a_second: u64, scan: &mut Scan) {
+        let start = self.starts.entry(track).or_default();
+        *start = start.saturating_add(ticks.checked_div(ticks_a_second).unwrap_or(0));
+        if *start >= TRACK_CLOCK_SECONDS_MIN {
+            report_clock(*start, scan);
+        }
     }
 
     fn defaults(&mut self, id: &[u8; 4], body: Input) -> Result {
@@ -128,18 +147,19 @@ impl Search {
 
     fn fragment(&mut self, fragment: Input, scan: &mut Scan) -> Result {
         let number = needed(fragment, &[b"tfhd"])?.after(4)?.be(4)?;
-        if let Some(ticks_a_second) = self.unbegun.remove(&number) {
-            report_clock(fragment_start(fragment)?.unwrap_or(0), ticks_a_second, scan);
+        if let Some((ticks_a_second, is_first)) = self.unbegun.remove(&number) {
+            let ticks = fragment_start(fragment)?.unwrap_or(0);
+            if is_first || ticks / TRACK_CLOCK_SECONDS_MIN >= ticks_a_second {
+                self.delay(number, ticks, ticks_a_second, scan);
+            }
         }
         let Some(timeline) = self.edited.get_mut(&number) else { return Ok(()) };
         timeline.read_fragment(fragment, self.durations.get(&number).copied().unwrap_or(0))
     }
 }
 
-fn report_clock(ticks: u64, ticks_a_second: u64, scan: &mut Scan) {
-    if let Some(seconds @ CLOCK_SECONDS_MIN..) = ticks.checked_div(ticks_a_second) {
-        scan.add(Time, &format!("its frames are timed by a clock, from second {seconds}"));
-    }
+fn report_clock(second: u64, scan: &mut Scan) {
+    scan.add(Time, &format!("its frames are timed by a clock, from second {second}"));
 }
 
 /// Whether a `tkhd` box sets the volume to nothing. Some players heed that, and ffmpeg does not.
