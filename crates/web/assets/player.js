@@ -18,7 +18,7 @@ import { fetchSeconds, lineRate, lineSteps } from "./waits.js";
 /** @import {Phrase} from "./language.js" */
 /** @typedef {{item: string, entry?: number, size: number, viewer: "video" | "audio"}} File */
 /** @typedef {{currentTime: number, autoplay: boolean, muted: boolean, volume: number, playbackRate: number}} Playing Where and how a player was. */
-/** @typedef {{hidesSome: boolean}} Found What is learnt of a file, even if it then cannot be played as it arrives. */
+/** @typedef {{hidesSome: boolean, keepsToEdits: boolean}} Found What is learnt of a file, even if it then cannot be played as it arrives. */
 
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
@@ -39,7 +39,7 @@ const KEEPS_TO_EDITS = /^Google/.test(navigator.vendor) || (/^Apple/.test(naviga
 export async function play(file, note, closed) {
   const ending = new AbortController();
   const streaming = AbortSignal.any([closed, ending.signal]);
-  const found = { hidesSome: false };
+  const found = { hidesSome: false, keepsToEdits: KEEPS_TO_EDITS };
   /** The browser's own player takes much that MediaSource refuses. @param {HTMLMediaElement} element */
   const onBreak = (element) => {
     const { currentTime, paused, muted, volume, playbackRate } = element;
@@ -55,13 +55,13 @@ export async function play(file, note, closed) {
     ending.abort();
     closed.throwIfAborted();
     if (!(error instanceof Unstreamable)) throw error;
-    if (found.hidesSome && !KEEPS_TO_EDITS) throw new Failure("this-browser-would-show-cuts");
+    if (found.hidesSome && !found.keepsToEdits) throw new Failure("this-browser-would-show-cuts");
     await playNatively(file, note, closed);
   }
 }
 
 /** Whether the browser's own player can have the file, and would play only what is meant. @type {(file: File, found: Found) => boolean} */
-const canHandOver = (file, found) => canOpenFile(file) && (KEEPS_TO_EDITS || !found.hidesSome);
+const canHandOver = (file, found) => canOpenFile(file) && (found.keepsToEdits || !found.hidesSome);
 
 /** @type {(note: HTMLElement, text: Phrase | string, className?: string) => void} */
 function say(note, text, className = "notice") {
@@ -121,6 +121,7 @@ async function openFilm(file, found, bytes, closed) {
   /** @type {Track[]} */
   const all = await demuxer.ask("open", file.size);
   found.hidesSome = all.some((track) => track.hidesSome);
+  found.keepsToEdits &&= !all.some((track) => track.endsInFragments);
   // A further track never stands in for the first of its kind: it may be the voice that the first one replaces.
   const firsts = (file.viewer === "video" ? ["video", "audio"] : ["audio"]).flatMap((kind) => all.find((track) => track.kind === kind) ?? []);
   const tracks = firsts.filter((track) => Source?.isTypeSupported(track.type));
@@ -129,7 +130,7 @@ async function openFilm(file, found, bytes, closed) {
   if (isMoreAlone && canHandOver(file, found)) throw new Unstreamable("MediaSource takes less than the browser does");
   const seconds = await demuxer.ask("choose", tracks.map(({ id }) => id));
   const secondsLost = await demuxer.ask("secondsLost");
-  if (secondsLost > 0 && KEEPS_TO_EDITS && canOpenFile(file)) throw new Unstreamable("it is cut between two key frames");
+  if (secondsLost > 0 && found.keepsToEdits && canOpenFile(file)) throw new Unstreamable("it is cut between two key frames");
   const lacksSound = firsts.some((track) => track.kind === "audio" && !tracks.includes(track));
   const warning = joined([lacksSound && (isMoreAlone ? NO_SOUND_HERE : NO_SOUND), tracks[0].isLengthGuessed && t("its-length-is-a-guess"), secondsLost > 0 && t("the-start-is-not-played", { time: duration(Math.ceil(secondsLost)) })].filter(Boolean), "\n");
   return { film: { demuxer, bytes, tracks, start: secondsLost, seconds, byteRate: seconds ? file.size / seconds : 0 }, warning };

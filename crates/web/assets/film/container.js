@@ -13,6 +13,7 @@
  * @property {"video" | "audio"} kind
  * @property {string} type Its media type, with its codecs.
  * @property {boolean} [hidesSome] Whether the file has picture or sound that is not to be played: cut out, or switched off.
+ * @property {boolean} [endsInFragments] Whether an edit list says where its fragments end, which Chromium's own player ignores.
  * @property {boolean} [isUncompressed] Whether it is plain sound, which no MediaSource takes.
  * @property {boolean} [isLengthGuessed]
  */

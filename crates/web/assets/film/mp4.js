@@ -161,8 +161,10 @@ function described(trak, moov) {
   if (stsd.entries.length !== 1) throw new Error("a track changes its coding");
   const codec = stsz ? stsd.entries[0].getCodec().replace(/^(Opus|fLaC)$/, (/** @type {string} */ name) => name.toLowerCase()) : "none";
   const isAnyOff = moov.traks.some((/** @type {any} */ it) => it.mdia.hdlr.handler === trak.mdia.hdlr.handler && !(it.tkhd.flags & TRACK_IS_ON));
-  const hidesSome = isAnyOff || isCut(trak, moov);
-  return [{ id: trak.tkhd.track_id, kind, hidesSome, isUncompressed: PLAIN_SOUND.test(codec), type: `${kind}/mp4; codecs="${codec}"` }];
+  // The header does not say how long the fragments are, so any end may be a cut.
+  const endsInFragments = Boolean(moov.mvex) && !stsz?.sample_sizes.length && trak.edts?.elst?.entries.at(-1)?.segment_duration > 0;
+  const hidesSome = isAnyOff || endsInFragments || isCut(trak, moov);
+  return [{ id: trak.tkhd.track_id, kind, hidesSome, endsInFragments, isUncompressed: PLAIN_SOUND.test(codec), type: `${kind}/mp4; codecs="${codec}"` }];
 }
 
 /** Whether its edit list leaves out its start, its end or a part in the middle. @type {(trak: any, moov: any) => boolean} */
