@@ -35,7 +35,7 @@ We compared ffmpeg's frames and sound of 42 files with those of their copies: H.
 - Parts that were put in another order broke in the same way, so such a track stays whole.
 - With 0.1 s of sound kept before a cut, AAC differed by at most 1 of 32,768, and Opus by 109. More would keep more of a voice.
 
-A fragmented file is not trimmed, since its times are spread over the whole file. The check reports what stays.
+A fragmented file is not trimmed, since its times are spread over the whole file. If any hidden footage stays, the film is refused (B5281).
 
 ## The warning
 

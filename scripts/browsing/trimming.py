@@ -23,10 +23,28 @@ def footage(path: Path) -> Path:
 
 
 def cut_at_the_start(path: Path) -> Path:
-    """It is cleaned too, so that browsers judge the tables of a copy."""
-    whole, cut = sample(path.parent, "footage.mp4"), path.with_stem("uncleaned")
-    ffmpeg("-ss", CUT_SECONDS, "-i", whole, "-t", LENGTH_SECONDS, "-c", "copy", cut)
-    run("clean", "--output", path, cut)
+    whole = sample(path.parent, "footage.mp4")
+    ffmpeg("-ss", CUT_SECONDS, "-i", whole, "-t", LENGTH_SECONDS, "-c", "copy", path)
+    return path
+
+
+def cleaned(path: Path) -> Path:
+    """Cleaning drops its end and writes its tables anew, for browsers to judge."""
+    run("clean", "--output", path, sample(path.parent, "short.mp4"))
+    return path
+
+
+def in_fragments(path: Path) -> Path:
+    """Only its edit lists cut it, at both ends."""
+    flags = "-c copy -movflags frag_keyframe+delay_moov"
+    ffmpeg("-i", sample(path.parent, "footage.mp4"), *flags.split(), path)
+    content, at = bytearray(path.read_bytes()), 0
+    for _track in range(2):
+        at = content.index(b"elst", at + 1)
+        (scale,) = struct.unpack_from(">I", content, content.index(b"mdhd", at) + 16)
+        edit = (LENGTH_SECONDS * 1000, CUT_SECONDS * scale)
+        struct.pack_into(">II", content, at + 12, *edit)
+    path.write_bytes(content)
     return path
 
 
@@ -74,6 +92,8 @@ SAMPLES.update(
         "late-large.mp4": lambda it: padded(
             sample(it.parent, "late.mp4"), it, 140 * MEGABYTE
         ),
+        "short-copy.mp4": cleaned,
+        "fragments.mp4": in_fragments,
         "parts.mp4": in_two_parts,
         "short.mp4": cut_at_the_end,
         "replaced.mp4": behind_a_track_that_is_off,
@@ -105,9 +125,22 @@ def one_too_large_to_fetch_whole_begins_at_its_next_key_frame(desk: Desk) -> Non
 
 
 def a_trimmed_film_ends_at_its_cut(desk: Desk) -> None:
-    tab = desk.tab
-    play(desk, "short.mp4")
-    shows_footage_from(tab, 0)
+    for name in ("short.mp4", "short-copy.mp4"):
+        play(desk, name)
+        shows_footage_from(desk.tab, 0)
+        ends_at_its_cut(desk.tab)
+
+
+def a_film_in_fragments_ends_at_its_cut(desk: Desk) -> None:
+    """B5446."""
+    play(desk, "fragments.mp4")
+    shows_footage_from(desk.tab, CUT_SECONDS)
+    desk.tab.value(f"{PLAYER}.currentTime = {LENGTH_SECONDS - 2}")
+    desk.tab.until(f"{PLAYER}.ended || {PLAYER}.currentTime > {LENGTH_SECONDS + 1}")
+    assert desk.tab.value(f"{PLAYER}.currentTime") < LENGTH_SECONDS + 1
+
+
+def ends_at_its_cut(tab: Tab) -> None:
     assert abs(tab.value(f"{PLAYER}.duration") - LENGTH_SECONDS) < 1
     tab.value(f"{PLAYER}.currentTime = {LENGTH_SECONDS - 2}")
     tab.until(f"{PLAYER}.ended")
@@ -137,6 +170,7 @@ def known_bug_b5280_firefox_lacks_the_start_of_a_trimmed_film(desk: Desk) -> Non
 CASES = [
     a_trimmed_film_begins_at_its_cut,
     a_trimmed_film_ends_at_its_cut,
+    a_film_in_fragments_ends_at_its_cut,
     a_film_in_parts_is_played_rightly_or_not_at_all,
     a_track_that_is_switched_off_is_not_played,
 ]

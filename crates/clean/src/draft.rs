@@ -15,7 +15,7 @@ use std::{
 use aws_lc_rs::digest::{Context, SHA256};
 use data_encoding::HEXLOWER;
 use shelf_inspect::{
-    Checker, Coverage, Detail, Kind, Reason, Report,
+    Checker, Coverage, Kind, Reason, Report,
     clean::{Medium, Refusal},
 };
 use shelf_runtime::disk;
@@ -34,6 +34,17 @@ pub enum Error {
     /// The second check found this in the copy.
     #[error("its copy would still hold: {0}")]
     StillHolds(String),
+    /// Frames that shown ones are decoded from cannot go, nor can a fragmented film's.
+    #[error(
+        "it has picture or sound that only recoding removes: {hidden}. Run `{command}` with the \
+         length that should play, and clean the result"
+    )]
+    NeedsRecoding {
+        /// What the second check found.
+        hidden: String,
+        /// It takes only the tracks that are played.
+        command: String,
+    },
     /// The hash might not be that of the bytes that were copied.
     #[error("it changed while it was read")]
     Changed,
@@ -50,7 +61,6 @@ pub struct Draft {
     pub medium: Medium,
     pub original_hash: String,
     pub removed: Vec<&'static str>,
-    pub hidden: Vec<String>,
     pub path: TempPath,
 }
 
@@ -79,21 +89,22 @@ fn checked_copy(checker: &mut Checker, original: &File, folder: &Path) -> Result
     let plan = checker.plan(original)??;
     let (copy, path) = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?.into_parts();
     plan.follow(original, &copy)??;
-    let (mut report, mut before) = (checker.check(&copy)?, checker.check(original)?);
-    // Frames that later ones are decoded from cannot go, so the user is told of them.
-    let hidden: Vec<Detail> =
-        report.details.extract_if(.., |it| it.kind == Kind::HiddenMedia).collect();
+    let (report, before) = (checker.check(&copy)?, checker.check(original)?);
+    ensure_nothing_hidden(&report, &plan.played_tracks)?;
     ensure_clean(&report)?;
     disk::close(copy)?;
-    before.details.retain(|it| it.kind != Kind::HiddenMedia || hidden.is_empty());
-    let hidden = hidden.into_iter().map(|it| it.value).collect();
-    Ok(Draft {
-        medium: plan.medium,
-        original_hash: String::new(),
-        removed: kinds(&before),
-        hidden,
-        path,
-    })
+    Ok(Draft { medium: plan.medium, original_hash: String::new(), removed: kinds(&before), path })
+}
+
+fn ensure_nothing_hidden(report: &Report, played_tracks: &[u64]) -> Result<(), Error> {
+    let hidden = report.details.iter().filter(|it| it.kind == Kind::HiddenMedia);
+    let hidden = Vec::from_iter(hidden.map(|it| &*it.value).take(3));
+    if hidden.is_empty() {
+        return Ok(());
+    }
+    let tracks = String::from_iter(played_tracks.iter().map(|it| format!("-map 0:i:{it} ")));
+    let command = format!("ffmpeg -i FILE {tracks}-t SECONDS recoded.mp4");
+    Err(Error::NeedsRecoding { hidden: hidden.join("; "), command })
 }
 
 /// A copy passes only if every part of it was searched, and nothing was found.

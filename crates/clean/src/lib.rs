@@ -41,8 +41,6 @@ pub struct Saved {
     pub original_hash: String,
     /// The kinds of detail that the check found in the original, the most telling first.
     pub removed: Vec<&'static str>,
-    /// The picture and sound that players leave out, and that only recoding would remove.
-    pub hidden: Vec<String>,
 }
 
 /// Hears of each original, with its copy or why it has none.
@@ -146,10 +144,5 @@ fn cannot_create(path: &Path) -> String {
 fn save(draft: Draft, path: PathBuf) -> Result<Saved> {
     let named = draft.path.persist_noclobber(&path).map_err(io::Error::from);
     named.with_context(|| cannot_create(&path))?;
-    Ok(Saved {
-        path,
-        original_hash: draft.original_hash,
-        removed: draft.removed,
-        hidden: draft.hidden,
-    })
+    Ok(Saved { path, original_hash: draft.original_hash, removed: draft.removed })
 }

@@ -60,7 +60,7 @@ enum Told {
     Found(Finding),
     Unread(Vec<Unread>),
     Pieces(Vec<Piece>),
-    Planned(Result<Medium, Refusal>),
+    Planned(Result<(Medium, Vec<u64>), Refusal>),
 }
 
 /// Checks files in a confined process.
@@ -133,7 +133,7 @@ impl Checker {
         };
         let serve = &mut serving(file, size);
         self.worker.run(&Job::Plan(size), TimeLimit::InAll(time), serve, &mut take)?;
-        Ok(medium.and_then(|medium| Plan::new(medium, pieces, size)))
+        Ok(medium.and_then(|(medium, tracks)| Plan::new(medium, tracks, pieces, size)))
     }
 
     fn run_on_file(
@@ -215,7 +215,7 @@ pub fn serve() -> io::Result<()> {
                 let medium = clean::plan(Served::new(size))?.map(|plan| {
                     let messages = plan.pieces.chunks(PIECES_PER_MESSAGE);
                     messages.for_each(|pieces| tell(Told::Pieces(pieces.to_vec())));
-                    plan.medium
+                    (plan.medium, plan.played_tracks)
                 });
                 tell(Told::Planned(medium));
                 return Ok(());

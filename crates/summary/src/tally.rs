@@ -24,9 +24,7 @@ const WORST: [(Kind, &str, &str); 3] = [
     (
         Kind::HiddenMedia,
         "picture or sound is hidden, but not removed. Readers can bring it back",
-        "`lanternshelf clean PATH` removes what it can. For the rest, recode the copy with `ffmpeg \
-        -i COPY -map \"0:v:0?\" -map \"0:a:0?\" -t SECONDS recoded.mp4`, giving the length that \
-        should play, and clean that.",
+        "`lanternshelf clean PATH` makes a copy without it, or says how to recode the file first.",
     ),
     (
         Kind::Position,

@@ -103,5 +103,5 @@ fn plan_of(file: Input) -> Result<Plan> {
         Some("HEIF" | "MP4") => mp4::plan(file, &mut pieces)?,
         _ => return Err(Refusal::OtherFormat),
     };
-    Plan::new(medium, pieces.into_list(), file.len())
+    Plan::new(medium, std::mem::take(&mut pieces.played_tracks), pieces.into_list(), file.len())
 }

@@ -86,6 +86,8 @@ impl Piece {
 pub struct Pieces {
     list: Vec<Piece>,
     len: u64,
+    /// See [`Plan::played_tracks`].
+    pub played_tracks: Vec<u64>,
 }
 
 impl Pieces {
@@ -139,12 +141,19 @@ impl Pieces {
 pub struct Plan {
     /// What kind of file the copy is.
     pub medium: Medium,
+    /// Of a movie, the numbers of the first tracks of picture and of sound that are played.
+    pub played_tracks: Vec<u64>,
     pub(crate) pieces: Vec<Piece>,
 }
 
 impl Plan {
     /// The pieces may come from a worker, which is not trusted with the disk's space or with memory.
-    pub(crate) fn new(medium: Medium, pieces: Vec<Piece>, original_bytes: u64) -> Result<Self> {
+    pub(crate) fn new(
+        medium: Medium,
+        played_tracks: Vec<u64>,
+        pieces: Vec<Piece>,
+        original_bytes: u64,
+    ) -> Result<Self> {
         let mut room = original_bytes.saturating_add(GROWTH_BYTES_MAX);
         for piece in &pieces {
             room = room.checked_sub(piece.len()).ok_or(Refusal::Damaged)?;
@@ -157,7 +166,7 @@ impl Plan {
                 }
             }
         }
-        Ok(Self { medium, pieces })
+        Ok(Self { medium, played_tracks, pieces })
     }
 
     /// Writes the copy. After a refusal or an error, what was written must be thrown away.

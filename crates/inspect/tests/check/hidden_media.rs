@@ -196,10 +196,26 @@ fn a_copy_keeps_transparency_and_loses_the_name_in_a_layout_of_channels() {
 }
 
 #[test]
-#[should_panic(expected = "B5281:")]
-fn known_bug_b5281_a_copy_has_no_trimmed_frame() {
-    let copy = clean(&film(&[Track { edits: &[(6, 4)], ..PICTURE }])).unwrap();
-    assert!(hidden_in(&copy).is_empty(), "B5281: the frames before the cut are still there");
+fn b5448_the_time_of_day_is_a_clock_too_and_one_late_track_is_not() {
+    let timed = |track, pause| Track { pause, edits: &[(0, SAMPLES)], ..track };
+    let file = film(&[timed(PICTURE, 52_345_020), timed(SOUND, 52_345_000)]);
+    assert!(report(&file).details.iter().any(|it| it.value.ends_with("from second 52345")));
+    let copy = clean(&file).unwrap();
+    assert!(report(&copy).details.is_empty());
+    assert!(find(&copy, &join![b"elst", be(0), be(2), be(20), [0xff; 4]]).is_some());
+
+    let edited = film(&[PICTURE, timed(SOUND, 300_000)]);
+    assert!(report(&edited).details.is_empty());
+    assert!(find(&clean(&edited).unwrap(), &join![be(300_000), [0xff; 4]]).is_some());
+}
+
+/// The advice to recode names them, since ffmpeg would also take a track that is not played (B5440).
+#[test]
+fn b5281_a_plan_names_the_tracks_that_are_played() {
+    let (off, silenced) = (Track { is_on: false, ..PICTURE }, Track { volume: 0, ..SOUND });
+    let file = film(&[off, silenced, SOUND, PICTURE, SOUND]);
+    let plan = shelf_inspect::clean::plan(std::io::Cursor::new(file)).unwrap().unwrap();
+    assert_eq!(plan.played_tracks, [4, 3]);
 }
 
 #[test]

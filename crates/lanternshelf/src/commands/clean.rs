@@ -37,7 +37,6 @@ pub fn run(args: Args) -> Result<()> {
             Ok(copy) => {
                 cleaned += 1;
                 describe(&copy, original, &mut io::stdout())?;
-                warn_of_hidden(&copy);
             }
             Err(why) => {
                 left_out += 1;
@@ -68,17 +67,6 @@ fn files_to_clean(args: &Args) -> Result<Vec<PathBuf>> {
         eprintln!("Skipped: {} ({})", printable_path(&entry.path), entry.reason);
     }
     Ok(listing.files)
-}
-
-fn warn_of_hidden(copy: &Saved) {
-    if !copy.hidden.is_empty() {
-        let (path, hidden) = (printable_path(&copy.path), copy.hidden.join("; "));
-        eprintln!("WARNING: {path} still has hidden picture or sound: {hidden}.");
-        let command = "ffmpeg -i COPY -map \"0:v:0?\" -map \"0:a:0?\" -t SECONDS recoded.mp4";
-        eprintln!(
-            "Recode it with `{command}`, giving the length that should play, and clean that."
-        );
-    }
 }
 
 fn describe(copy: &Saved, original: &Path, out: &mut impl Write) -> io::Result<()> {

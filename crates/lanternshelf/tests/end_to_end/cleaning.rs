@@ -92,3 +92,14 @@ fn a_folders_copies_are_of_just_the_files_that_a_publish_takes() {
         assert_eq!(said.contains("IMG_2.jpg~ (hidden)"), !options.contains("--hidden"), "{said}");
     }
 }
+
+/// The film is `ffmpeg -ss 3 -i six-black-frames.mp4 -c copy`, so it begins between key frames.
+#[test]
+fn b5281_a_film_that_would_keep_trimmed_frames_has_no_copy() {
+    let root = tempfile::tempdir().unwrap();
+    let film = root.path().join("film.mp4");
+    fs::write(&film, include_bytes!("trimmed.mp4")).unwrap();
+    let clean = program("clean").flag("--output", root.path().join("copy.mp4")).arg(&film);
+    clean.fails_with(&["3.00 s of picture that was trimmed off", "ffmpeg -i FILE -map 0:i:1 -t"]);
+    assert_eq!(root.path().read_dir().unwrap().count(), 1);
+}

@@ -314,7 +314,7 @@ detail-other-text = نص آخر
 unread-damaged = تالف
 unread-encrypted = مشفّر
 how-to-remove-covered-text = إن كان يجب أن يبقى سريًا فاحذفه بأداة تطبّق الحجب فعليًا، أو انشر صورًا للصفحات بدلًا منه. ثم افحص الملف الجديد.
-how-to-remove-hidden-media = تخلو النسخة النظيفة مما يمكن حذفه دون إعادة ترميز. ولحذف الباقي أعد ترميز النسخة بالأمر `ffmpeg -i COPY -map "0:v:0?" -map "0:a:0?" -t SECONDS recoded.mp4` ثم نظّف الناتج.
+how-to-remove-hidden-media = تخلو النسخة النظيفة منه. وإن لم يمكن حذفه إلا بإعادة الترميز، بيّن التنظيف الطريقة.
 clean-copy-can-identify = ما زالت الصورة نفسها قادرة على كشف الكاميرا، من ضجيج مستشعرها وطريقة ترميزها. وما تُظهره وصوتها قد يكشفان مكانًا أو شخصًا.
 video-will-stall = سيتقطّع الفيديو، لأن زيارة القارئ تنقل { $megabits } ميغابت في الثانية. اصنع نسخة أصغر ثم نظّفها: { $command }
 
@@ -1256,6 +1256,7 @@ error-clean-unlisted = مرمَّز بـ«{ $name }» الذي قد يحمل ت�
 error-clean-layout = بنيته غير معتادة. حوّله ثم نظّف الناتج
 error-clean-broke-off = انقطعت قراءته
 error-clean-still-holds = ستظل نسخته تحوي: { $left }
+error-clean-needs-recoding = فيه صورة أو صوت لا يُحذف إلا بإعادة الترميز: { $hidden }. شغّل `{ $command }` مع المدة التي ينبغي عرضها، ثم نظّف الناتج
 error-clean-changed = تغيّر أثناء قراءته
 error-clean-not-a-file = هو رابط أو ملف خاص
 

@@ -345,7 +345,7 @@ detail-other-text = Other text
 unread-damaged = damaged
 unread-encrypted = encrypted
 how-to-remove-covered-text = If it is meant to be secret, delete it with a tool that applies redactions, or publish pictures of the pages instead. Then check the new file.
-how-to-remove-hidden-media = A clean copy loses what can go without recoding. For the rest, recode the copy with `ffmpeg -i COPY -map "0:v:0?" -map "0:a:0?" -t SECONDS recoded.mp4`, and clean that.
+how-to-remove-hidden-media = A clean copy is without it. If only recoding can remove it, cleaning says how.
 clean-copy-can-identify = The picture itself can still identify the camera, by its sensor's noise and its way of coding. What it shows and its sound can identify a place or a person.
 video-will-stall = Video will stall, since a reader's visit carries { $megabits } Mbit/s. Make a smaller one, and clean that: { $command }
 
@@ -1407,6 +1407,7 @@ error-clean-unlisted = it is coded with "{ $name }", which may hold details. Con
 error-clean-layout = it is laid out in an unusual way. Convert it, and clean the result
 error-clean-broke-off = reading it broke off
 error-clean-still-holds = its copy would still hold: { $left }
+error-clean-needs-recoding = it has picture or sound that only recoding removes: { $hidden }. Run `{ $command }` with the length that should play, and clean the result
 error-clean-changed = it changed while it was read
 error-clean-not-a-file = it is a link or a special file
 

@@ -342,7 +342,7 @@ detail-other-text = Otro texto
 unread-damaged = dañado
 unread-encrypted = cifrado
 how-to-remove-covered-text = Si debe ser secreto, bórralo con una herramienta que elimine de verdad lo tachado, o publica imágenes de las páginas. Después comprueba el archivo nuevo.
-how-to-remove-hidden-media = Una copia limpia pierde lo que puede quitarse sin recodificar. Para el resto, recodifica la copia con `ffmpeg -i COPY -map "0:v:0?" -map "0:a:0?" -t SECONDS recoded.mp4` y limpia el resultado.
+how-to-remove-hidden-media = Una copia limpia no lo contiene. Si solo puede quitarse recodificando, la limpieza indica cómo.
 clean-copy-can-identify = La propia imagen aún puede identificar la cámara, por el ruido de su sensor y su forma de codificar. Lo que muestra y su sonido pueden identificar un lugar o a una persona.
 video-will-stall = El video se cortará, porque la visita de un lector lleva { $megabits } Mbit/s. Haz uno más pequeño y límpialo: { $command }
 
@@ -1404,6 +1404,7 @@ error-clean-unlisted = está codificado con «{ $name }», que puede contener de
 error-clean-layout = tiene una estructura inusual. Conviértelo y limpia el resultado
 error-clean-broke-off = su lectura se interrumpió
 error-clean-still-holds = su copia aún contendría: { $left }
+error-clean-needs-recoding = tiene imagen o sonido que solo se quita recodificando: { $hidden }. Ejecuta `{ $command }` con la duración que debe reproducirse y limpia el resultado
 error-clean-changed = cambió mientras se leía
 error-clean-not-a-file = es un enlace o un archivo especial
 

@@ -314,7 +314,7 @@ detail-other-text = 其他文字
 unread-damaged = 已损坏
 unread-encrypted = 已加密
 how-to-remove-covered-text = 如果它应当保密，请用能真正删除内容的涂黑工具删掉它，或改为发布页面的图片。然后检查新文件。
-how-to-remove-hidden-media = 干净的副本会去掉无需重新编码就能删除的部分。其余部分请用 `ffmpeg -i COPY -map "0:v:0?" -map "0:a:0?" -t SECONDS recoded.mp4` 重新编码副本，再清理所得的文件。
+how-to-remove-hidden-media = 干净的副本不含这些内容。如果只有重新编码才能删除，清理时会说明做法。
 clean-copy-can-identify = 画面本身仍可能通过传感器噪点和编码方式暴露相机。其内容和声音也可能暴露地点或人物。
 video-will-stall = 视频会卡顿，因为读者访问的速率为 { $megabits } Mbit/s。请制作一个更小的，再清理它：{ $command }
 
@@ -1252,6 +1252,7 @@ error-clean-unlisted = 它用“{ $name }”编码，其中可能含有细节信
 error-clean-layout = 它的结构不寻常。请先转换，再清理结果
 error-clean-broke-off = 读取中断了
 error-clean-still-holds = 其副本仍会含有：{ $left }
+error-clean-needs-recoding = 其中有只能靠重新编码删除的画面或声音：{ $hidden }。请运行 `{ $command }` 并填入应播放的时长，再清理所得的文件
 error-clean-changed = 它在读取时发生了变化
 error-clean-not-a-file = 它是链接或特殊文件
 

@@ -91,6 +91,10 @@ pub fn of_cleaning(error: &CleanError) -> Option<Notice> {
         CleanError::Refused(Refusal::Layout) => coded("error-clean-layout"),
         CleanError::Refused(Refusal::BrokeOff) => coded("error-clean-broke-off"),
         CleanError::StillHolds(left) => coded("error-clean-still-holds").with("left", left.clone()),
+        CleanError::NeedsRecoding { hidden, command } => {
+            let notice = coded("error-clean-needs-recoding").with("hidden", hidden.clone());
+            notice.with("command", command.clone())
+        }
         CleanError::Changed => coded("error-clean-changed"),
         CleanError::NotAFile => coded("error-clean-not-a-file"),
         // These are the system's words.

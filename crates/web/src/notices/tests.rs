@@ -126,7 +126,8 @@ fn cleaning() {
     let refusals = [OtherFormat, Damaged, TooLarge, Unlisted(*b"abcd"), Layout, BrokeOff];
     assert_all_alike(refusals.map(CleanError::Refused));
     let holds = CleanError::StillHolds("a time".into());
-    assert_all_alike([holds, CleanError::Changed, CleanError::NotAFile]);
+    let hides = CleanError::NeedsRecoding { hidden: "a frame".into(), command: "ffmpeg".into() };
+    assert_all_alike([holds, hides, CleanError::Changed, CleanError::NotAFile]);
 }
 
 #[test]

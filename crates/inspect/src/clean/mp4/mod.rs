@@ -113,10 +113,12 @@ pub fn plan(file: Input, copy: &mut Pieces) -> Result<Medium> {
         return Err(if tracks.is_some_and(|it| it.has_lost_hidden) { Layout } else { Damaged });
     }
     lay_out(kept, runs, copy)?;
+    copy.played_tracks
+        .extend(tracks.iter().flat_map(|it| [it.first_picture, it.first_sound]).flatten());
     Ok(match tracks {
         _ if is_picture && has_brand(b"avif avis") => Medium::Avif,
         _ if is_picture => Medium::Heic,
-        Some(tracks) if !tracks.has_video => Medium::M4a,
+        Some(tracks) if tracks.first_picture.is_none() => Medium::M4a,
         _ if brands.as_ref().is_none_or(|it| it.starts_with(b"qt  ")) => Medium::Mov,
         _ => Medium::Mp4,
     })

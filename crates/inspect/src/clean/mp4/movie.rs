@@ -34,7 +34,9 @@ pub struct Tracks {
     pub entries: BTreeMap<u64, Vec<Entry>>,
     /// What a fragment of each track may leave unsaid.
     pub defaults: BTreeMap<u64, Defaults>,
-    pub has_video: bool,
+    /// The numbers of the first that are kept.
+    pub first_picture: Option<u64>,
+    pub first_sound: Option<u64>,
     /// Whether a track was left out because it is not played.
     pub has_lost_hidden: bool,
 }
@@ -136,9 +138,11 @@ fn track(
             return Ok(None);
         }
     };
-    tracks.has_video |= !is_sound;
     samples::of_tables(needed(track, &[b"mdia", b"minf", b"stbl"])?, &entries, runs)?;
-    tracks.entries.insert(number_after_times(needed(track, &[b"tkhd"])?)?, entries);
+    let number = number_after_times(needed(track, &[b"tkhd"])?)?;
+    let first = if is_sound { &mut tracks.first_sound } else { &mut tracks.first_picture };
+    first.get_or_insert(number);
+    tracks.entries.insert(number, entries);
     part(track, b"trak", &descriptions).map(Some)
 }
 
