@@ -49,22 +49,27 @@ impl Journal {
     }
 
     /// Runs `change` on the file. A copy stays one, whatever is added to it.
-    pub(super) fn stamping<T>(&self, change: impl FnOnce() -> T) -> T {
-        let is_original = self.copied_at().is_none();
-        let outcome = change();
-        if is_original {
-            let _ = self.note_stamp(false);
+    pub(super) fn stamping(&self, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        if let Some(touched) = self.copied_at() {
+            // No file fits this, not even by growing.
+            self.write_stamp(Stamp { identity: [0; 2], bytes: u64::MAX, touched }, false)?;
+            return change();
         }
+        let outcome = change();
+        let _ = self.note_stamp(false);
         outcome
     }
 
-    /// Its length never changes, and it is written in place, so that no backup finds it empty.
     pub(super) fn note_stamp(&self, flushes: bool) -> io::Result<()> {
-        let record = self.seal_record(&self.stamp()?.to_bytes());
+        self.write_stamp(self.stamp()?, flushes)
+    }
+
+    /// Its length never changes, and it is written in place, so that no backup finds it empty.
+    fn write_stamp(&self, stamp: Stamp, flushes: bool) -> io::Result<()> {
         let mut options = private_options();
         options.create(true).write(true).truncate(false);
         let mut file = options.open(self.path.with_extension(ENDING))?;
-        file.write_all(&record)?;
+        file.write_all(&self.seal_record(&stamp.to_bytes()))?;
         if flushes { file.sync_data() } else { Ok(()) }
     }
 
