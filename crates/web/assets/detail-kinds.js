@@ -19,6 +19,7 @@ export const DETAIL_KINDS = {
   "folder path": t("detail-folder-path"),
   organisation: t("detail-organisation"),
   copyright: t("detail-copyright"),
+  "words that no page shows": t("detail-unshown-text"),
   "serial number": t("detail-serial-number"),
   "computer or printer": t("detail-computer-or-printer"),
   "make or model": t("detail-make-or-model"),

@@ -303,6 +303,7 @@ detail-account = حساب
 detail-folder-path = موضع مجلد
 detail-organisation = المؤسسة
 detail-copyright = حقوق النشر
+detail-unshown-text = كلمات لا تظهر في أي صفحة
 detail-serial-number = الرقم التسلسلي
 detail-computer-or-printer = حاسوب أو طابعة
 detail-make-or-model = الشركة أو الطراز

@@ -334,6 +334,7 @@ detail-account = Account
 detail-folder-path = Folder path
 detail-organisation = Organisation
 detail-copyright = Copyright
+detail-unshown-text = words that no page shows
 detail-serial-number = Serial number
 detail-computer-or-printer = Computer or printer
 detail-make-or-model = Make or model

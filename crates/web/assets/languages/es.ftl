@@ -331,6 +331,7 @@ detail-account = Cuenta
 detail-folder-path = Ruta de carpeta
 detail-organisation = Organización
 detail-copyright = Derechos de autor
+detail-unshown-text = palabras que ninguna página muestra
 detail-serial-number = Número de serie
 detail-computer-or-printer = Computadora o impresora
 detail-make-or-model = Marca o modelo

@@ -303,6 +303,7 @@ detail-account = حساب کاربری
 detail-folder-path = مسیر پوشه
 detail-organisation = سازمان
 detail-copyright = حق نشر
+detail-unshown-text = واژه‌هایی که در هیچ صفحه‌ای دیده نمی‌شوند
 detail-serial-number = شمارهٔ سریال
 detail-computer-or-printer = رایانه یا چاپگر
 detail-make-or-model = سازنده یا مدل

@@ -312,6 +312,7 @@ detail-account = Учётная запись
 detail-folder-path = Путь к папке
 detail-organisation = Организация
 detail-copyright = Авторские права
+detail-unshown-text = слова, которых нет ни на одной странице
 detail-serial-number = Серийный номер
 detail-computer-or-printer = Компьютер или принтер
 detail-make-or-model = Марка или модель

@@ -303,6 +303,7 @@ detail-account = 账号
 detail-folder-path = 文件夹路径
 detail-organisation = 机构
 detail-copyright = 版权
+detail-unshown-text = 任何页面都未显示的文字
 detail-serial-number = 序列号
 detail-computer-or-printer = 电脑或打印机
 detail-make-or-model = 品牌或型号
