@@ -149,6 +149,31 @@ mod tests {
     }
 
     #[test]
+    fn links_that_share_buffers_send_only_their_own_bytes() {
+        let mut rng = StdRng::seed_from_u64(2);
+        let mut links = [300, 7000, 30_000, 70_000]
+            .map(|size| (size, Outbox::default(), Vec::new(), VecDeque::<u8>::new()));
+        let mut shared_batches = 0;
+        for _ in 0..400 {
+            let circuit = rng.random_range(0..links.len());
+            let (size, outbox, batch, queued) = &mut links[circuit];
+            for _ in 0..rng.random_range(0..3) {
+                let body = vec![rng.random(); rng.random_range(0..*size * 3 / 2)];
+                outbox.push(Kind::Cell, circuit as CircuitId, &[&body]);
+                queued.extend(frame::header(Kind::Cell, circuit as CircuitId, body.len()));
+                queued.extend(body);
+            }
+            outbox.fill(batch, *size);
+            let mut due = Vec::from_iter(queued.drain(..queued.len().min(*size)));
+            due.resize(*size, 0);
+            assert!(*batch == due);
+            shared_batches += usize::from(buffers::is_shared(batch));
+            buffers::give_back(batch);
+        }
+        assert!(shared_batches > 20, "only {shared_batches} batches had a shared buffer");
+    }
+
+    #[test]
     fn the_layout_of_a_batch_is_pinned() {
         let (mut outbox, mut batch) = (Outbox::default(), Vec::new());
         outbox.push_by_kind(Kind::Create, 0x0102, &[b"a", b"b"]);
