@@ -92,7 +92,7 @@ A visit's MB costs 15.0 ms (`bench --mode cover --clients 200 --duration 25s`, o
 The kernel has 36% of the profile, `memmove` 12%, AES about 11% and the allocator 4%. The copies are spread over the outbox, both ways of TLS, and the middle. With no copy and no allocation, 12.6 ms would remain.
 
 - **One spare read buffer for each thread, and `send` for a lone record** (9dcfd4d2, removed in c01a2650) gained nothing: 13.7 and 14.0 ms, against 13.6 and 13.7, in alternating runs of 15 s. They were measured only together.
-- **Our own TLS records** were again not built, for about a tenth.
+- **Our own TLS records** were again not built, for about a tenth. [0.9 has them](records-in-place.md).
 - **The rest follows the batches,** about 160 a second for each visitor. Half are small ones going up. Sending half as many of those would add up to 50 ms at each hop, and was not tried.
 
 ## A question for separate machines

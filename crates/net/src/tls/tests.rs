@@ -240,3 +240,27 @@ async fn nonsense_in_place_of_a_handshake_is_refused_without_waiting_for_more() 
         assert_eq!(far.read_u8().await.ok(), gets_alert.then_some(21));
     }
 }
+
+#[tokio::test]
+async fn a_hello_is_answered_however_it_is_cut_and_no_damage_to_it_does_harm() {
+    let ((contact, listener), mut rng) = (server(), StdRng::seed_from_u64(3));
+    let (config, name) = (dialler(contact.id, None).into(), contact.address.ip().into());
+    let mut hello = Vec::new();
+    rustls::ClientConnection::new(config, name).unwrap().write_tls(&mut hello).unwrap();
+    for round in 0..1000 {
+        let record =
+            |piece: &[u8]| [&hello[..3], &(piece.len() as u16).to_be_bytes(), piece].concat();
+        let pieces = hello[5..].chunks(2 + (rng.random_range(0..1500) >> rng.random_range(0..9)));
+        let mut sent = Vec::from_iter(pieces.flat_map(record));
+        let damages = round % 4;
+        for _ in 0..damages {
+            let at = rng.random_range(0..sent.len()) >> rng.random_range(0..9);
+            sent[at] = [0, 1, 20, 21, 23, rng.random()][rng.random_range(0..6)];
+        }
+        let (near, mut far) = duplex(1 << 20);
+        far.write_all(&sent).await.unwrap();
+        far.shutdown().await.unwrap();
+        assert!(listener.accept(Pipe(near)).await.is_err());
+        assert!(damages > 0 || far.read_u8().await.unwrap() == 22);
+    }
+}
