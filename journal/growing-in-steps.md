@@ -50,5 +50,5 @@ The growth as a whole takes 1.3 to 1.6 times as long, and blocks that move twice
 - A step that never settles holds up the rest for 30 days. A lying tenth of the holders can bring that about. `grow_at_once` ends it.
 - Admitting only guards can leave too few holders, and the nine that may always join then make the tenth larger than is safe. `steward status` fails and says so.
 - A client on 0.8 takes a waiting guard for one that is away, and keeps it on its list. While far more guards wait than serve, such a client may find none of its eight (B5402).
-- Servers that come back from being away do not wait, since they may have blocks. That includes those that have never run (B5406).
+- Servers that come back from being away do not wait, since they may have blocks ([B5510](bugs/b5510-returning-servers-skip-the-steps.md)).
 - The simulator's other tests still grow at once, which is harder on every other part, and is what stewards on 0.8 do.

@@ -45,4 +45,4 @@ In the simulator, 8 holders have 480 blocks, and every server moves one in 4 s. 
 
 ## Fixed in 0.9
 
-Stewards let newcomers join [in steps](../growing-in-steps.md), with nobody acting, so a tenth is never too many of the founders. `repair::steps::b2200_…` checks that by the disks throughout a growth, and shows that a growth at once still fails it. It replaces `known_bug_b2200_…`, which built a grown fleet by hand, and so could never pass. [B5406](b5406-late-starters-skip-the-steps.md) is left.
+Stewards let newcomers join [in steps](../growing-in-steps.md), with nobody acting, so a tenth is never too many of the founders. `repair::steps::b2200_…` checks that by the disks throughout a growth, and shows that a growth at once still fails it. It replaces `known_bug_b2200_…`, which built a grown fleet by hand, and so could never pass. [B5406](b5406-late-starters-skip-the-steps.md) was left, and has its own fix.

@@ -12,8 +12,8 @@ use crate::{
 };
 
 const LABEL: &str = "lanternshelf 6 list";
-/// A server can be silent, retiring, and either new or away. One that waits does not retire.
-const TAGS_MAX: usize = 3 * SERVERS_MAX + STEWARDS_MAX;
+/// A server can be silent, retiring, and either new or away. One that waits has four at most.
+const TAGS_MAX: usize = 4 * SERVERS_MAX + STEWARDS_MAX;
 
 /// The start of a server's or steward's id. Nobody can make a key that has another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,6 +75,12 @@ impl Tag {
         [Self::of(id), Self::of_new(id), Self::of_away(id)]
     }
 
+    /// In a list, it says that the waiting server `id` does not answer, and so gets no turn. To
+    /// version 0.8 it names nobody.
+    pub fn of_unheard(id: &ServerId) -> Self {
+        Self::masked(id, 0x33)
+    }
+
     fn masked(id: &ServerId, mask: u8) -> Self {
         Self(Self::of(id).0.map(|byte| byte ^ mask))
     }
@@ -87,6 +93,11 @@ impl List {
 
     pub fn is_waiting(&self, id: &ServerId) -> bool {
         Tag::of_waiting(id).iter().all(|it| self.silent.contains(it))
+    }
+
+    /// Whether it says that the server does not answer. One that waits is called silent even if it does.
+    pub fn misses(&self, id: &ServerId) -> bool {
+        self.is_silent(id) && (!self.is_waiting(id) || self.silent.contains(&Tag::of_unheard(id)))
     }
 
     /// Signs it as the next version, at `now` since 1970. `None` if `steward` is not one.

@@ -446,6 +446,7 @@ fn servers(
                 Standing::Present if overdue.contains(id) => "overdue",
                 Standing::Present => "present",
                 Standing::Silent => "silent",
+                Standing::Stranger if roster.is_unheard(id) => "silent",
                 Standing::Stranger if roster.is_waiting(id) => "waiting",
                 Standing::Stranger => "minority",
             },

@@ -34,7 +34,10 @@ pub struct Roster {
     present: [Vec<Member>; 3],
     admitted: [Arc<Admitted>; 3],
     new: BTreeSet<ServerId>,
-    waiting: Vec<Member>,
+    /// Those that wait and answer.
+    in_line: Vec<Member>,
+    /// Those that wait and do not.
+    unheard: Vec<Member>,
     passes: BTreeMap<PassKey, PassState>,
     issuers: Vec<(Contact, Bytes)>,
     token_keys: Vec<Arc<TokenKeys>>,
@@ -53,13 +56,15 @@ impl Roster {
         let mut members = [const { Vec::new() }; 3];
         let mut passes = BTreeMap::new();
         let mut token_keys = Vec::new();
-        let mut waiting = Vec::new();
+        let (mut in_line, mut unheard) = (Vec::new(), Vec::new());
         let agreed = known.missed();
         for row in table.rows() {
             match &row.fact {
                 Fact::Server(it) if network.may_dial_all(&it.member) => {
-                    match Tag::of_waiting(&it.member.id()).iter().all(|it| agreed.contains(it)) {
-                        true => waiting.push(it.member),
+                    let id = it.member.id();
+                    match Tag::of_waiting(&id).iter().all(|it| agreed.contains(it)) {
+                        true if agreed.contains(&Tag::of_unheard(&id)) => unheard.push(it.member),
+                        true => in_line.push(it.member),
                         false => members[it.member.house.index()].push(it.member),
                     }
                 }
@@ -103,7 +108,8 @@ impl Roster {
             present,
             admitted,
             new,
-            waiting,
+            in_line,
+            unheard,
             passes,
             issuers,
             token_keys,
@@ -121,7 +127,8 @@ impl Roster {
             present: only(&self.present, stays),
             admitted: self.admitted.clone(),
             new: self.new.clone(),
-            waiting: self.waiting.clone(),
+            in_line: self.in_line.clone(),
+            unheard: self.unheard.clone(),
             passes: self.passes.clone(),
             issuers: self.issuers.clone(),
             token_keys: self.token_keys.clone(),
@@ -188,14 +195,20 @@ impl Roster {
         self.new.contains(id)
     }
 
-    /// The servers that the stewards have approved, and let in only once the fleet can safely grow
-    /// further. They have no part in it yet. Sorted by id.
-    pub fn waiting(&self) -> &[Member] {
-        &self.waiting
+    /// Whether the stewards have approved the server, and have yet to let it in. They do so once it
+    /// answers, and the fleet can safely grow further. It has no part in the fleet until then.
+    pub fn is_waiting(&self, id: &ServerId) -> bool {
+        find(&self.in_line, id).is_some() || self.is_unheard(id)
     }
 
-    pub fn is_waiting(&self, id: &ServerId) -> bool {
-        find(&self.waiting, id).is_some()
+    /// The servers that [wait](Self::is_waiting) and answer, sorted by id.
+    pub fn waiting(&self) -> &[Member] {
+        &self.in_line
+    }
+
+    /// Whether the server [waits](Self::is_waiting) and does not answer.
+    pub fn is_unheard(&self, id: &ServerId) -> bool {
+        find(&self.unheard, id).is_some()
     }
 
     /// Whether blocks may still lie by a [settled ring](Self::settled_ring) that is not the ring.

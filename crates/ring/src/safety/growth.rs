@@ -13,17 +13,26 @@ use crate::{
     roster::{House, Member, Roster},
 };
 
-/// The largest fleet whose tenth cannot destroy what lies on the settled servers of `roster`.
-pub fn size_max(roster: &Roster) -> FleetSize {
+/// The ring keeps a margin of one server in the tenth, so this many may always join. That also lets
+/// a fleet with too few holders get the ones that it needs.
+const STEP_MIN: usize = 9;
+
+/// How many more servers may join before the new ones have settled.
+///
+/// Servers that are away come back without waiting, since they may have last copies. So their places
+/// are kept for them, but for the smallest step, or the dead would keep their replacements out.
+pub fn places(roster: &Roster) -> usize {
     let settled = House::ALL.map(|house| {
         let counted = roster.counted_in(house).iter().copied();
         Vec::from_iter(counted.filter(|it| !roster.is_new(&it.id())))
     });
-    size_max_after(settled.each_ref().map(Vec::as_slice))
+    let size_max = size_max_after(settled.each_ref().map(Vec::as_slice)).0;
+    let admitted: usize = House::ALL.iter().map(|it| roster.admitted_in(*it).len()).sum();
+    let new = FleetSize::of(roster).0 - settled.iter().map(Vec::len).sum::<usize>();
+    size_max.saturating_sub(admitted).max(STEP_MIN.saturating_sub(new))
 }
 
-/// The ring keeps a margin of one server in the tenth, so nine more may always join. That also
-/// lets a fleet with too few holders get the ones that it needs.
+/// The largest fleet whose tenth cannot destroy what lies on the `settled` servers.
 fn size_max_after(settled: [&[Member]; 3]) -> FleetSize {
     let servers: usize = settled.iter().map(|it| it.len()).sum();
     let holders = HOLDER_HOUSES.map(|house| settled[house.index()]);
@@ -34,7 +43,7 @@ fn size_max_after(settled: [&[Member]; 3]) -> FleetSize {
                 && exposed(holders, *lost, bound) <= EXPOSED_IN_OUTAGE_MAX
     };
     let least_harmful = Vec::from_iter(0..servers + 10).partition_point(is_harmless);
-    FleetSize((10 * least_harmful - 1).max(servers + 9))
+    FleetSize((10 * least_harmful - 1).max(servers + STEP_MIN))
 }
 
 #[cfg(test)]

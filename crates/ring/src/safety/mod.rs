@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | The roster | [`Tenth`]: how many points a holder may have | The ring, and receipts |
 //! | The roster | [`Tenth::full_ring_percent_max`] and [`Tenth::allows_writes_to`]: which holders may be full | Room for publishes |
-//! | The roster | [`size_max`]: how far the fleet may grow in one step | Stewards |
+//! | The roster | [`places`]: how far the fleet may grow in one step | Stewards |
 //! | One stripe's holders | [`must_wait`]: whether a few of them have too much | Couriers |
 //! | Holders' reports | [`danger`] and [`has_spread`]: whether blocks lie where they belong | Stewards |
 //!
@@ -26,7 +26,7 @@ use shelf_format::PARITY_COLUMNS;
 pub use self::{
     bound::Tenth,
     counts::CopyCounts,
-    growth::size_max,
+    growth::places,
     spread::{Danger, Exposed, Report, are_many_short, danger, has_spread, is_spread},
     stripe::must_wait,
 };

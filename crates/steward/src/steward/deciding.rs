@@ -45,7 +45,8 @@ impl Shared {
         let checks = join_all(orders.iter().map(|it| self.check(it, &table))).await;
         let drafting = self.drafting.lock().await;
         // The stewards who admit a server that is off are enough to keep it silent.
-        let mut tags = Vec::from_iter(checks.iter().flatten().flatten().map(Tag::of));
+        let off = BTreeSet::from_iter(checks.iter().flatten().flatten().copied());
+        let mut tags = Vec::from_iter(off.iter().map(Tag::of));
         // And to make it new from its first moment in the roster.
         let passed = orders.iter().zip(&checks).filter(|(_, check)| check.is_ok());
         let ids = passed.filter_map(|(order, _)| Some(wanted(order, &table)?.member.id()));
@@ -53,7 +54,7 @@ impl Shared {
         tags.extend(joining.iter().map(Tag::of_new));
         // Or to make it wait.
         if !joining.is_empty() {
-            tags.extend(self.waiting_tags(&joining));
+            tags.extend(self.waiting_tags(&joining, &off));
         }
         if !tags.is_empty() {
             self.amend(|list| list.silent.extend(tags)).await?;

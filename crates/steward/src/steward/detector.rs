@@ -201,6 +201,13 @@ impl FailureDetector {
         self.servers.iter().filter(move |(_, it)| is_silent(it)).map(|(id, _)| *id)
     }
 
+    /// Whether the server is off: it has not answered for the grace period, or never since our list
+    /// called it silent. Unlike [`Self::silent`], this does not waver while a probe is under way.
+    pub fn is_off(&self, id: &ServerId) -> bool {
+        let is_unheard = self.servers.get(id).is_some_and(|it| !it.listed && !it.heard);
+        is_unheard || self.unanswered_for(id, self.last_tick) >= self.grace
+    }
+
     /// Notes that a holder has just said that it retires.
     pub fn note_retiring(&mut self, id: ServerId) {
         self.retiring.extend(self.servers.contains_key(&id).then_some((id, self.last_tick)));

@@ -80,9 +80,7 @@ impl Shared {
         };
         let noted =
             self.edit_records(|Records { silent_since, moving_since, moving_to, .. }| {
-                note(silent_since, &|it| {
-                    own.is_silent(&it.member.id()) && !own.is_waiting(&it.member.id())
-                });
+                note(silent_since, &|it| own.misses(&it.member.id()));
                 let moves = table.listings().filter_map(|it| Some((it.member.id(), it.moving_to?)));
                 let before = std::mem::replace(moving_to, moves.collect());
                 // Another address has a month of its own.

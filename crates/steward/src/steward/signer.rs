@@ -88,7 +88,7 @@ impl Shared {
         let (own, network) = (self.own_list(), self.directory.network());
         self.follow_detector(&own);
         let mut silent = self.server_tags(&own);
-        silent.extend(self.waiting_tags(&[]));
+        silent.extend(self.waiting_tags(&[], &BTreeSet::new()));
         // Stewards matter only where tokens are issued.
         if self.desk.has_grants() {
             let probes = self.probes.lock();

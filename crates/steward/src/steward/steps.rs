@@ -1,7 +1,8 @@
 //! Lets newcomers into the fleet in steps, so that a growth never makes the loss of a tenth fatal.
 //!
-//! Those beyond [`safety::size_max`] wait until the last step has settled. Who waits is kept in the
-//! lists, like every standing, and a server that has joined never waits again.
+//! Those beyond [`safety::places`] wait until the last step has settled. So do those that are off, or
+//! they could all start at once, long after their steps. Who waits is kept in the lists, like every
+//! standing, and a server that has joined never waits again.
 //! `journal/growing-in-steps.md` has the reasons.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -10,7 +11,7 @@ use shelf_net::{
     identity::ServerId,
     placement::HOLDER_HOUSES,
     roster::{House, Member, Roster, Shelf, Tag},
-    safety::{self, FleetSize},
+    safety,
 };
 use tokio::time::{Instant, sleep};
 
@@ -43,7 +44,7 @@ struct Seen {
 }
 
 impl Steps {
-    /// Those of `candidates` that our list must call waiting. All have votes, and none has joined.
+    /// Those of `candidates` whose turn has not come. All have votes, and none has joined.
     fn held(
         &mut self,
         roster: &Arc<Roster>,
@@ -59,7 +60,7 @@ impl Steps {
         } else if now - since >= QUIET {
             self.chosen = first_of_each_house(roster.waiting(), places);
         }
-        self.chosen.retain(|id| roster.is_waiting(id));
+        self.chosen.retain(|id| roster.is_waiting(id) && !roster.is_unheard(id));
         candidates.retain(|id| !self.chosen.contains(id));
         candidates
     }
@@ -69,7 +70,7 @@ impl Steps {
         self.seen.insert(match last {
             Some(last) if Arc::ptr_eq(&last.roster, roster) => last,
             _ => {
-                let places = safety::size_max(roster).0.saturating_sub(FleetSize::of(roster).0);
+                let places = safety::places(roster);
                 let is_same =
                     |it: &Seen| it.places == places && it.roster.waiting() == roster.waiting();
                 let since = last.filter(is_same).map_or(now, |it| it.since);
@@ -95,23 +96,33 @@ fn first_of_each_house(waiting: &[Member], count: usize) -> BTreeSet<ServerId> {
 }
 
 impl Shared {
-    /// The tags of the servers that must wait, if we vote for the `further` ones too.
-    pub(super) fn waiting_tags(&self, further: &[ServerId]) -> Vec<Tag> {
+    /// The tags of the servers that must wait, if we vote for the `further` ones too. Of those,
+    /// the `further_off` did not answer just now.
+    pub(super) fn waiting_tags(
+        &self,
+        further: &[ServerId],
+        further_off: &BTreeSet<ServerId>,
+    ) -> Vec<Tag> {
         let Some(steps) = &self.steps else { return Vec::new() };
         let (roster, decided) = (self.directory.current(), self.desk.table());
         let mut candidates = self.desk.book(Shelf::Roster, |book| {
             let listings = book.votes().filter_map(|it| it.row.fact.listing());
             BTreeSet::from_iter(listings.map(|it| it.member.id()))
         });
-        let waiting = roster.waiting().iter();
-        candidates.extend(decided.listings().map(|it| &it.member).chain(waiting).map(Member::id));
+        candidates.extend(decided.listings().map(|it| it.member.id()));
+        let in_force = self.directory.table();
+        let listed = in_force.listings().map(|it| it.member.id());
+        candidates.extend(listed.filter(|id| roster.is_waiting(id)));
         candidates.extend(further);
         candidates.retain(|id| roster.admitted(id).is_none());
         if candidates.is_empty() {
             return Vec::new();
         }
+        let is_off = |id: &ServerId| further_off.contains(id) || self.detector.lock().is_off(id);
+        let off = BTreeSet::from_iter(candidates.iter().copied().filter(is_off));
         let held = steps.lock().held(&roster, candidates, Instant::now());
-        held.iter().flat_map(Tag::of_waiting).collect()
+        let waiting = held.union(&off).flat_map(Tag::of_waiting);
+        waiting.chain(off.iter().map(Tag::of_unheard)).collect()
     }
 
     /// A network that is being founded has nothing to lose, so nobody need wait there.

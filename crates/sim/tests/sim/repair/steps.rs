@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use shelf_format::{BLOCK_BYTES, PARITY_COLUMNS};
-use shelf_net::roster::Roster;
+use shelf_net::{roster::Roster, safety::FleetSize};
 use shelf_server::{Limits, steward::Order};
 
 use super::*;
@@ -180,17 +180,109 @@ fn b5401_founders_that_die_during_a_step_do_not_keep_the_others_out() {
     });
 }
 
+async fn with_newcomers_off(world: &World, seed_stripes: usize) -> Cluster {
+    let cluster = founded(world, 48, seed_stripes).await;
+    grow_in_steps(&cluster).await;
+    cluster.servers[FOUNDERS..].iter().for_each(SimServer::kill);
+    cluster
+}
+
 #[test]
-#[should_panic(expected = "B5406")]
-fn known_bug_b5406_servers_that_first_run_long_after_their_admission_join_in_steps_too() {
-    World::run(5, async |world| {
-        let cluster = founded(&world, 48, 4).await;
+fn b5406_servers_that_first_run_long_after_their_admission_join_in_steps_too() {
+    // How many are admitted together, and the seconds between two starts.
+    crate::in_parallel([(48, 0), (6, 0), (48, 1), (48, 7)], |(batch, gap)| {
+        World::run(5, async |world| {
+            let cluster = with_newcomers_off(&world, 20).await;
+            for newcomers in cluster.servers[FOUNDERS..].chunks(*batch) {
+                join_all(newcomers.iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
+                sleep(P4 / 3 * *batch as u32 / 24).await;
+                cluster.stewards.iter().for_each(|it| it.restart());
+                sleep(PROMPT).await;
+            }
+            // A bare majority is left, of which either can let a server in.
+            cluster.stewards[2].machine.kill();
+            let start = async {
+                for newcomer in cluster.servers[FOUNDERS..].iter().rev() {
+                    newcomer.restart();
+                    sleep(SECOND * *gap).await;
+                }
+            };
+            let outcome = tokio::join!(start, follow(&cluster, |_| {})).1;
+            assert!(outcome.exposed_max <= PARITY_COLUMNS, "{outcome:?}");
+        })
+    });
+}
+
+#[test]
+fn b5406_newcomers_that_stop_just_after_their_admission_keep_their_places() {
+    World::run(6, async |world| {
+        let cluster = founded(&world, 48, 20).await;
         grow_in_steps(&cluster).await;
-        cluster.servers[FOUNDERS..].iter().for_each(SimServer::kill);
         admit_all(&cluster).await;
+        sleep(PROMPT).await;
+        cluster.servers[FOUNDERS..].iter().for_each(SimServer::kill);
+        sleep(P4).await;
+        cluster.servers[FOUNDERS..].iter().for_each(SimServer::restart);
+        let outcome = follow(&cluster, |_| {}).await;
+        println!("{outcome:?}");
+        assert!(outcome.exposed_max <= PARITY_COLUMNS, "{outcome:?}");
+    });
+}
+
+#[test]
+fn b5406_servers_that_never_run_replace_nobody() {
+    World::run(7, async |world| {
+        let cluster = with_newcomers_off(&world, 2).await;
+        admit_all(&cluster).await;
+        cluster.servers[1].kill();
         sleep(P4 / 3).await;
+        let roster = roster(&cluster);
+        assert_eq!((roster.len(), FleetSize::of(&roster).0), (FOUNDERS - 1, FOUNDERS));
+    });
+}
+
+#[test]
+#[should_panic(expected = "B5510")]
+fn known_bug_b5510_servers_that_return_from_being_away_leave_no_tenth_fatal() {
+    World::run(8, async |world| {
+        let limits = Limits { repair_rate: Some(BLOCK_BYTES as u64 / 4), ..Limits::default() };
+        let plan = ClusterSpec { servers: 60, seed_stripes: 0, limits, ..ClusterSpec::default() };
+        let mut cluster = settled(&world, ClusterSpec { grace: 2 * SECOND, ..plan }).await;
+        cluster.stewards.iter().for_each(|it| it.grow_in_steps());
+        // A few at a time, so that the stewards trust their own lines.
+        for few in cluster.servers[FOUNDERS..].chunks(2) {
+            sleep(8 * SECOND).await;
+            few.iter().for_each(SimServer::kill);
+        }
+        while FleetSize::of(&roster(&cluster)).0 > FOUNDERS {
+            assert!(world.elapsed() < 2 * P4, "they never become away");
+            sleep(PROMPT).await;
+        }
+        cluster.seed_stripes = Vec::from_iter((0..20).map(|_| cluster.plant_random()));
         cluster.servers[FOUNDERS..].iter().for_each(SimServer::restart);
         sleep(PROMPT).await;
-        assert!(roster(&cluster).len() <= FIRST_STEP, "B5406");
+        let exposed = exposed_to_founders(&cluster, roster(&cluster).len() / 10);
+        assert!(exposed <= PARITY_COLUMNS, "B5510: a tenth has {exposed} blocks of a stripe");
+    });
+}
+
+/// Version 0.8 draws a client's eight guards from all that the table lists.
+#[test]
+#[should_panic(expected = "B5402")]
+fn known_bug_b5402_hardly_any_client_on_0_8_draws_only_guards_that_wait() {
+    World::run(9, async |world| {
+        let cluster = founded(&world, 84, 4).await;
+        grow_in_steps(&cluster).await;
+        let (guards, holders): (Vec<_>, _) =
+            cluster.servers[FOUNDERS..].iter().partition(|it| it.member.house == House::Guard);
+        for batch in [holders, guards] {
+            join_all(batch.iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
+            sleep(PROMPT).await;
+        }
+        let table = cluster.servers[0].directory().table();
+        let listed = table.listings().filter(|it| it.member.house == House::Guard).count();
+        let waiting = listed - roster(&cluster).house(House::Guard).len();
+        let chance = |drawn| waiting.saturating_sub(drawn) as f64 / (listed - drawn) as f64;
+        assert!((0..8).map(chance).product::<f64>() < 0.001, "B5402: {waiting} of {listed} wait");
     });
 }
