@@ -115,7 +115,7 @@ impl Index {
 }
 
 /// The slots of this table that can take a block.
-pub fn free_slots(entries: &[u64]) -> impl Iterator<Item = u32> {
+fn free_slots(entries: &[u64]) -> impl Iterator<Item = u32> {
     let layout = Layout { slots: entries.len() };
     let free = (0..).zip(entries).filter(|(_, entry)| **entry == FREE);
     free.map(|(slot, _)| slot).filter(move |slot| !layout.is_for_hints(*slot))

@@ -13,6 +13,13 @@ pub const TAG_BYTES: usize = 16;
 const SALT_BYTES: usize = 16;
 pub const CONTENT_BYTES: usize = PAGE_BYTES - SALT_BYTES - TAG_BYTES;
 
+/// The first bytes of a sealed page, which are drawn anew for each write.
+pub type Salt = [u8; SALT_BYTES];
+
+pub fn salt_of(page: &[u8]) -> Salt {
+    *page.first_chunk().expect("a page is longer than its salt")
+}
+
 /// Encrypts one server's disk. It cannot be printed, and is wiped on drop.
 #[derive(Clone)]
 pub struct StoreKey(Zeroizing<[u8; 32]>);
@@ -33,6 +40,14 @@ impl StoreKey {
         Self(Zeroizing::new(
             hasher.update(&*self.0).update(entries.as_flattened()).finalize().into(),
         ))
+    }
+
+    /// So many numbers that look random, and follow from this key and `salt`.
+    pub(crate) fn ranks(&self, salt: &Salt, count: usize) -> Vec<u64> {
+        let mut ranks = vec![[0; 8]; count];
+        let mut hasher = blake3::Hasher::new_derive_key("lanternshelf 9 slot order");
+        hasher.update(&*self.0).update(salt).finalize_xof().fill(ranks.as_flattened_mut());
+        ranks.into_iter().map(u64::from_le_bytes).collect()
     }
 
     /// Seals `content`, padded with zeros, for the place `offset` and no other.

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use crate::{
     StoreError,
     layout::SLOTS_PER_PAGE,
-    page::PAGE_BYTES,
+    page::{PAGE_BYTES, Salt, salt_of},
     slot::{LABEL_BYTES_MAX, Volume},
 };
 
@@ -23,6 +23,8 @@ pub struct Table {
     pub entries: Vec<u64>,
     /// The pages that were worked out from their slots, wholly or in part.
     pub rebuilt: Vec<usize>,
+    /// By page.
+    pub salts: Vec<Salt>,
 }
 
 pub fn page_of(slot: u32) -> usize {
@@ -31,8 +33,8 @@ pub fn page_of(slot: u32) -> usize {
 
 impl Volume<'_> {
     pub fn read_table(&self) -> io::Result<Table> {
-        let mut table =
-            Table { entries: Vec::with_capacity(self.layout.slots), rebuilt: Vec::new() };
+        let entries = Vec::with_capacity(self.layout.slots);
+        let mut table = Table { entries, rebuilt: Vec::new(), salts: Vec::new() };
         let pages = self.layout.table_pages();
         let mut buffer = vec![0; pages.min(PAGES_PER_READ) * PAGE_BYTES];
         for first in (0..pages).step_by(PAGES_PER_READ) {
@@ -42,6 +44,7 @@ impl Volume<'_> {
                 let offset = self.layout.table_offset(page);
                 let was_read = run_was_read || self.disk.read_at(offset, bytes).is_ok();
                 let slots = self.slots_of(page);
+                table.salts.push(salt_of(bytes));
                 if was_read && let Some(mut entries) = self.open_table_page(page, bytes) {
                     table.rebuilt.extend(entries.contains(&UNKNOWN).then_some(page));
                     for (slot, entry) in slots.zip(&mut entries).filter(|it| *it.1 == UNKNOWN) {
@@ -64,16 +67,17 @@ impl Volume<'_> {
         Ok(self.open_table_page(page, &mut bytes))
     }
 
-    /// Writes `entries`, which are those of [`Self::slots_of`] this page.
+    /// Writes `entries`, which are those of [`Self::slots_of`] this page. Returns its new salt.
     pub fn write_table_page(
         &self,
         page: usize,
         entries: &[u64],
         rng: &mut StdRng,
-    ) -> io::Result<()> {
+    ) -> io::Result<Salt> {
         let content: Vec<u8> = entries.iter().flat_map(|entry| entry.to_le_bytes()).collect();
         let offset = self.layout.table_offset(page);
-        self.disk.write_at(offset, &self.key.seal(offset, &content, rng))
+        let sealed = self.key.seal(offset, &content, rng);
+        self.disk.write_at(offset, &sealed).map(|()| salt_of(&sealed))
     }
 
     pub fn slots_of(&self, page: usize) -> Range<usize> {

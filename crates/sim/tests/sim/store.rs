@@ -417,6 +417,16 @@ fn b5036_a_write_that_failed_leaves_no_label_and_a_slot_that_is_used_again_keeps
 }
 
 #[test]
+#[should_panic(expected = "B5036")]
+fn known_bug_b5036_a_disk_that_loses_power_during_a_write_shows_no_block_that_was_arriving() {
+    let (disk, store) = new_store(40, 1);
+    disk.lose_power_in_sync(0, || {});
+    assert!(store.put(&blocks(24)).is_err());
+    disk.power_on();
+    assert_eq!(strays(&disk), 0, "B5036");
+}
+
+#[test]
 fn b5036_a_holder_erases_strays_by_itself() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { slots: 400, ..ClusterSpec::default() });

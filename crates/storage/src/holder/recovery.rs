@@ -26,6 +26,7 @@ pub async fn run(holder: Weak<Holder>) {
             relist_pause = if has_gained { Duration::ZERO } else { 10 * began.elapsed() };
             (relist_pause, relisted_at) = (relist_pause.min(RELIST_PAUSE_MAX), Instant::now());
         }
+        holder.search_for_strays().await;
         holder.erase_strays().await;
         // A full holder is sent nothing that would show it.
         if holder.is_admitted_as_holder() && holder.health.lock().has_failed_write() {
@@ -38,6 +39,15 @@ pub async fn run(holder: Weak<Holder>) {
 }
 
 impl Holder {
+    /// Searches for what a crash has left, until the next pause. That is half of the disk's time.
+    async fn search_for_strays(&self) {
+        let began = Instant::now();
+        while self.store.is_unsearched() && began.elapsed() < PAUSE {
+            let store = self.store.clone();
+            self.node.host.blocking(move || store.search_for_strays()).await;
+        }
+    }
+
     async fn erase_strays(&self) {
         while self.store.has_strays() {
             let store = self.store.clone();

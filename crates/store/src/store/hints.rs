@@ -159,7 +159,7 @@ impl Store {
     fn vacate(&self, writer: &mut Writer, slot: u32) {
         let position = self.index.read().entry(slot);
         if self.slots_at(position).contains(&slot)
-            && !writer.free.is_empty()
+            && self.room() > 0
             && let Ok(block) = self.read_or_drop(writer, position, slot)
             && self.place(writer, &[&block]).is_ok()
         {

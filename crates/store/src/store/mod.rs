@@ -4,6 +4,7 @@ mod hints;
 mod removal;
 mod spare;
 mod strays;
+mod vacant;
 
 use std::{
     collections::BTreeSet,
@@ -24,9 +25,10 @@ pub use self::{removal::Located, spare::SpareCopy};
 use crate::{
     Disk, StoreError, StoreKey,
     disk::{Device, lost_write},
-    index::{Index, free_slots},
+    index::Index,
     layout::{Layout, SLOT_BYTES, slots_in},
     order::Summary,
+    page::Salt,
     resize::write_noise,
     slot::Volume,
     table::{FREE, UNKNOWN, page_of},
@@ -56,6 +58,8 @@ pub struct Store {
     unreadable: Mutex<BTreeSet<(u64, u32)>>,
     /// Free slots that may still have a saved block's label.
     strays: Mutex<BTreeSet<u32>>,
+    /// The pages of the table that have yet to be searched for such slots, as the last run left them.
+    unsearched: Mutex<Vec<(usize, Salt)>>,
     has_replaced: AtomicBool,
     written: Mutex<Vec<u64>>,
     /// By slot, or 0 while it is not known.
@@ -65,7 +69,8 @@ pub struct Store {
 }
 
 struct Writer {
-    free: Vec<u32>,
+    /// By page of the table. Each says which of its slots is taken next.
+    salts: Vec<Salt>,
     hint_pages: Vec<HintPage>,
     rng: StdRng,
 }
@@ -96,8 +101,11 @@ impl Store {
         let table = Volume { disk: &*disk, key, layout }.read_table()?;
         let unknown = table.entries.iter().copied().zip(0..).filter(|it| it.0 == UNKNOWN);
         let unreadable = Mutex::new(unknown.collect());
+        // A store with no hints is so small that all its labels are soon read anyway.
+        let pages = table.salts.iter().copied().enumerate();
+        let unsearched = Mutex::new(pages.filter(|_| layout.hint_pages() > 0).collect());
         let writer = Writer {
-            free: free_slots(&table.entries).collect(),
+            salts: table.salts,
             hint_pages: vec![HintPage::Unread; layout.hint_pages()],
             rng: StdRng::from_seed(seed),
         };
@@ -115,6 +123,7 @@ impl Store {
             failed_reads: Mutex::default(),
             unreadable,
             strays: Mutex::default(),
+            unsearched,
             has_replaced: AtomicBool::new(false),
             written: Mutex::default(),
             is_given_up: AtomicBool::new(false),
@@ -139,7 +148,7 @@ impl Store {
                 new.push(block);
             }
         }
-        if new.len() > writer.free.len() {
+        if new.len() > self.room() {
             return Err(StoreError::Full);
         }
         if new.is_empty() {
@@ -259,11 +268,11 @@ impl Store {
     /// Writes noise to a free slot, and reads it back from the device.
     pub fn try_write(&self) -> Result<(), StoreError> {
         let mut writer = self.writer.lock();
-        if writer.free.is_empty() {
+        if self.room() == 0 {
             return Err(StoreError::Full);
         }
-        let slot = self.take_slot(&mut writer);
-        writer.free.push(slot);
+        let slot = self.draw_free(&mut writer);
+        self.index.write().forget_spare(slot);
         let (mut noise, mut found) = (vec![0; SLOT_BYTES], vec![0; SLOT_BYTES]);
         writer.rng.fill_bytes(&mut noise);
         self.disk.write_at(self.layout.slot_offset(slot), &noise)?;
@@ -310,23 +319,20 @@ impl Store {
     pub fn clear(&self) -> Result<(), StoreError> {
         let mut writer = self.writer.lock();
         for page in 0..self.layout.table_pages() {
-            self.volume().write_table_page(page, &[], &mut writer.rng)?;
+            writer.salts[page] = self.volume().write_table_page(page, &[], &mut writer.rng)?;
         }
         self.disk.sync()?;
-        let entries = vec![FREE; self.slots()];
-        writer.free = free_slots(&entries).collect();
         self.unreadable.lock().clear();
-        *self.index.write() = Index::new(entries);
+        *self.index.write() = Index::new(vec![FREE; self.slots()]);
         Ok(())
     }
 
     /// Has `free` take the disk away, unless a slot is in use. No block can come meanwhile, and once
     /// `free` has succeeded the store has no room.
     pub fn give_up<E>(&self, free: impl FnOnce() -> Result<(), E>) -> Option<Result<(), E>> {
-        let mut writer = self.writer.lock();
+        let _unchanging = self.writer.lock();
         self.is_unused().then(|| {
             free()?;
-            writer.free.clear();
             self.is_given_up.store(true, Relaxed);
             Ok(())
         })
@@ -522,7 +528,9 @@ impl Store {
 
     /// Gives each block a free slot, of which there must be enough, and lists all or none.
     fn place(&self, writer: &mut Writer, blocks: &[&CheckedBlock]) -> io::Result<()> {
-        let placed = Vec::from_iter(blocks.iter().map(|block| (self.take_slot(writer), *block)));
+        let mut taken = BTreeSet::new();
+        let placed = blocks.iter().map(|block| (self.take_slot(writer, &mut taken), *block));
+        let placed = Vec::from_iter(placed);
         let outcome = self.write_blocks(writer, &placed);
         let mut index = self.index.write();
         for (slot, _) in placed {
@@ -530,7 +538,8 @@ impl Store {
                 index.list(slot);
             } else {
                 index.set_entry(slot, FREE);
-                writer.free.push(slot);
+                // The slot may be a bad one, and must not be the next again.
+                writer.salts[page_of(slot)] = writer.rng.random();
                 self.strays.lock().insert(slot);
             }
         }
@@ -577,7 +586,6 @@ impl Store {
             self.index.write().set_entry(slot, FREE);
         }
         self.strays.lock().extend(slots);
-        writer.free.extend(slots.iter().filter(|slot| !self.layout.is_for_hints(**slot)));
     }
 
     fn erase_slots(&self, writer: &mut Writer, slots: &[u32]) -> io::Result<()> {
@@ -606,7 +614,7 @@ impl Store {
     fn write_table(&self, writer: &mut Writer, page: usize) -> io::Result<()> {
         let slots = self.volume().slots_of(page);
         let entries = self.index.read().entries(slots.clone());
-        self.volume().write_table_page(page, &entries, &mut writer.rng)?;
+        writer.salts[page] = self.volume().write_table_page(page, &entries, &mut writer.rng)?;
         self.save_hints(writer, slots.start);
         Ok(())
     }

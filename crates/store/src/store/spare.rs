@@ -5,20 +5,15 @@
 
 use std::{io, ops::RangeBounds, sync::atomic::Ordering::Relaxed};
 
-use rand::Rng;
 use shelf_format::CheckedBlock;
 
-use super::{Store, Writer};
+use super::Store;
 use crate::{
     StoreError,
     disk::Device,
-    index::Index,
     slot::{Dating, Volume},
     table::FREE,
 };
-
-/// Draws of a free slot, after which one with a spare copy will do.
-const DRAWS_MAX: usize = 1024;
 
 /// What a spare copy's label says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,13 +28,10 @@ impl Store {
     /// version 0.7 wrote it.
     pub fn put_spare(&self, block: &CheckedBlock, round: Option<u32>) -> Result<(), StoreError> {
         let (mut writer, position) = (self.writer.lock(), block.address.position());
-        if writer.free.is_empty() {
+        if self.room() == 0 {
             return Err(StoreError::Full);
         }
-        let slot = self.spare_slot(position).unwrap_or_else(|| {
-            let drawn = writer.draw_free(&self.index.read());
-            writer.free[drawn]
-        });
+        let slot = self.spare_slot(position).unwrap_or_else(|| self.draw_free(&mut writer));
         // A copy that is only dated anew stays listed, so that a search never misses it.
         if self.spare_slot(position).is_none() {
             self.index.write().forget_spare(slot);
@@ -86,7 +78,7 @@ impl Store {
         let Some(slot) = self.spare_slot(position) else { return };
         self.index.write().forget_spare(slot);
         // A store that has given up its disk has no free slot.
-        if !writer.free.is_empty() {
+        if self.room() > 0 {
             let _ = self.volume().erase(slot, &mut writer.rng);
         }
     }
@@ -130,29 +122,11 @@ impl Store {
         self.index.read().spare_len()
     }
 
-    /// Takes a free slot for a block, from a spare copy if need be.
-    pub(super) fn take_slot(&self, writer: &mut Writer) -> u32 {
-        let drawn = writer.draw_free(&self.index.read());
-        let slot = writer.free.swap_remove(drawn);
-        self.index.write().forget_spare(slot);
-        slot
-    }
-
-    fn spare_volume(&self) -> Volume<'_> {
+    pub(super) fn spare_volume(&self) -> Volume<'_> {
         Volume { key: &self.spare_key, ..self.volume() }
     }
 
     fn spare_slot(&self, position: u64) -> Option<u32> {
         self.index.read().spares(position..=position).next().map(|(_, slot)| slot)
-    }
-}
-
-impl Writer {
-    /// The place in `free` of any slot with no spare copy. Each has an equal chance, so that a
-    /// block's slot says nothing of when it came.
-    fn draw_free(&mut self, index: &Index) -> usize {
-        let mut draws = std::iter::repeat_with(|| self.rng.random_range(0..self.free.len()));
-        let is_empty = |at: &usize| !index.is_spare(self.free[*at]);
-        draws.by_ref().take(DRAWS_MAX).find(is_empty).or_else(|| draws.next()).expect("endless")
     }
 }

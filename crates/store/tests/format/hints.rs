@@ -31,6 +31,8 @@ struct State {
     /// The power fails in the flush after so many.
     syncs_left: Option<usize>,
     is_off: bool,
+    /// No other slot can be written.
+    only_good_slot_at: Option<u64>,
 }
 
 impl Disk for Sparse {
@@ -46,6 +48,9 @@ impl Disk for Sparse {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.0.lock();
+        if state.only_good_slot_at.is_some_and(|it| it != offset) && bytes.len() == SLOT_BYTES {
+            return Err(io::Error::other("a bad sector"));
+        }
         if !state.is_off && bytes.len() <= 2 * SLOT_BYTES {
             state.unsynced.extend((offset..).step_by(PAGE).zip(bytes.chunks(PAGE).map(Arc::from)));
         }
@@ -90,15 +95,15 @@ fn mend(store: &Store) {
 
 /// A store as an older program leaves it: with no hints, and a block in their slot.
 fn without_hints(blocks: &[CheckedBlock]) -> Arc<Sparse> {
-    let with_seed = |seed: u32| {
-        let (disk, seed) = (Arc::<Sparse>::default(), blake3::hash(&seed.to_le_bytes()).into());
-        // The first block gets slot 1, which a growth makes slot 0.
-        (StdRng::from_seed(seed).random_range(0..SLOTS - 1) == 0).then_some((disk, seed))
-    };
-    let (disk, seed) = (0..).find_map(with_seed).unwrap();
+    let disk = Arc::<Sparse>::default();
     drop(Store::create(disk.clone(), &key(), [1; 32]).unwrap());
     resize(&*disk, &key(), SLOTS, [2; 32]).unwrap();
-    Store::open(disk.clone(), &key(), seed).unwrap().put(blocks).unwrap();
+    // The first block can only get slot 1, which a growth makes slot 0.
+    let store = open(&disk);
+    disk.0.lock().only_good_slot_at = Some((PAGE + SLOTS / 508 * PAGE + SLOT_BYTES) as u64);
+    assert!((0..20 * SLOTS).any(|_| store.put(&blocks[..1]).is_ok()));
+    disk.0.lock().only_good_slot_at = None;
+    store.put(blocks).unwrap();
     resize(&*disk, &key(), 2 * SLOTS, [3; 32]).unwrap();
     assert!(by_slot(&disk).contains_key(&0));
     disk
@@ -202,5 +207,36 @@ fn a_power_cut_while_hints_are_made_or_changed_loses_no_block_and_misleads_no_se
         wasted_reads(&disk, &held);
         mend(&open(&disk));
         assert_eq!(pages_that_open(&disk), 9);
+    }
+}
+
+#[test]
+fn b5036_a_start_finds_the_blocks_that_were_arriving_in_a_few_reads_for_each_page() {
+    let has_strays = |disk: &Arc<Sparse>| {
+        let store = open(disk);
+        (0..store.slots()).for_each(|slot| _ = store.recover_spare(slot as u32));
+        store.has_strays()
+    };
+    for seed in 0..4 {
+        let disk = Arc::<Sparse>::default();
+        let store = Store::create(disk.clone(), &key(), [seed; 32]).unwrap();
+        store.put(&blocks(0..4)).unwrap();
+        blocks(4..24).iter().for_each(|it| store.put_spare(it, None).unwrap());
+        // The slots are flushed, and the table is not.
+        disk.0.lock().syncs_left = Some(1);
+        assert!(store.put(&blocks(24..26)).is_err());
+        let pages = disk.0.lock().pages.clone();
+        *disk.0.lock() = State { pages, ..State::default() };
+        assert!(has_strays(&disk));
+
+        let store = open(&disk);
+        disk.0.lock().reads = 0;
+        while store.is_unsearched() {
+            store.search_for_strays();
+        }
+        assert!(disk.0.lock().reads < store.slots() / 80, "seed {seed}");
+        store.erase_strays().unwrap();
+        assert!(!has_strays(&disk), "seed {seed}");
+        assert_eq!(by_slot(&disk).len(), 4 * 24);
     }
 }
