@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     Repair, alarm,
     calls::Need,
+    left_alone,
     machine::{LOSSES_KEPT_FOR, Losses},
 };
 use crate::{holder::calls::Held, known::Inquiry};
@@ -37,10 +38,6 @@ const CHARGES_MIN: usize = 4;
 /// newcomer, so they are asked again after this long.
 const NEWS_TIME: Duration = Duration::from_secs(3);
 const REFILL_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
-/// An operator is left alone if losses may have left it the last copies of one part in this many of
-/// the ring. Below that, hardly one stripe in 500 needs it.
-const ALONE_PARTS: u64 = 8;
-const RING_SAMPLES: u64 = 256;
 
 /// One holder's accounts.
 #[derive(Default)]
@@ -48,9 +45,11 @@ pub(super) struct Budget {
     accounts: BTreeMap<Operator, Account>,
     /// Each operator's limit, and the roster that they were worked out for.
     limits: Option<(Arc<Roster>, BTreeMap<Operator, u64>)>,
-    /// The operators that losses have left alone, and when that was worked out. Their last copies
-    /// may take any room, since P4 comes first.
+    /// The operators that recent losses have left alone, and when that was worked out. Their last
+    /// copies may take any room, since P4 comes first.
     left_alone: Option<(Instant, BTreeSet<Operator>)>,
+    /// The same as a roster shows them.
+    left_alone_in: Option<(Arc<Roster>, BTreeSet<Operator>)>,
 }
 
 #[derive(Default)]
@@ -119,20 +118,6 @@ fn charges_that_fill(slots: usize) -> usize {
     slots * DATA_COLUMNS / (COPIES * COLUMNS)
 }
 
-/// The operators that hold a large part of the ring in which two others have lost their holders.
-fn left_alone(roster: &Roster, losses: &Losses) -> BTreeSet<Operator> {
-    let mut samples = BTreeMap::<Operator, u64>::new();
-    for position in (0..RING_SAMPLES).map(|it| it * (u64::MAX / RING_SAMPLES)) {
-        let lost = losses.operators_at(position);
-        for holder in placement::holders(roster.ring(), position) {
-            if lost.iter().filter(|it| **it != holder.operator).count() >= COPIES - 1 {
-                *samples.entry(holder.operator).or_default() += 1;
-            }
-        }
-    }
-    samples.into_iter().filter(|it| it.1 * ALONE_PARTS >= RING_SAMPLES).map(|it| it.0).collect()
-}
-
 type Sums = BTreeMap<Operator, f64>;
 
 impl Budget {
@@ -143,11 +128,6 @@ impl Budget {
             tally.copies += copies as f64;
             tally.refilled_at.get_or_insert_with(Instant::now);
         }
-    }
-
-    fn is_left_alone(&self, operator: &Operator) -> bool {
-        let recent = self.left_alone.as_ref().filter(|it| it.0.elapsed() < LOSSES_KEPT_FOR);
-        recent.is_some_and(|it| it.1.contains(operator))
     }
 }
 
@@ -163,7 +143,7 @@ impl Tally {
 impl Repair {
     /// Opens the reserve to the operators that these `losses` have left alone.
     pub(super) fn allow_for(&self, losses: &Losses, roster: &Roster) {
-        let operators = left_alone(roster, losses);
+        let operators = left_alone::by_losses(roster, losses);
         self.budget.lock().left_alone = Some((Instant::now(), operators));
     }
 
@@ -188,7 +168,9 @@ impl Repair {
             sleep(NEWS_TIME).await;
             alone = inquiry.unseconded(alone, source).await;
         }
+        let unseconded = alone.len();
         let alone = inquiry.undecodable_without(alone, source).await;
+        self.metrics.decodable.inc_by((unseconded - alone.len()) as u64);
         if !alone.is_empty() {
             self.first_try_to_recall().await;
         }
@@ -269,7 +251,7 @@ impl Repair {
         }
         let open = charges_that_fill(self.holder.room_for_last_copies().0);
         let (now, budget) = (Instant::now(), &mut *self.budget.lock());
-        let open = if budget.is_left_alone(&operator) { wanted } else { open };
+        let open = if self.is_left_alone(budget, &operator) { wanted } else { open };
         let limit = self.limit(budget, operator);
         let account = budget.accounts.entry(operator).or_default();
         let room = open + account.in_reserve.left(now, self.reserve_limit());
@@ -285,6 +267,15 @@ impl Repair {
             self.refusing.raise();
         }
         (covered, in_reserve)
+    }
+
+    fn is_left_alone(&self, budget: &mut Budget, operator: &Operator) -> bool {
+        let (directory, roster) = (&self.node.directory, self.node.directory.current());
+        budget.left_alone_in.take_if(|(old, _)| !Arc::ptr_eq(old, &roster));
+        let work_out = || (roster.clone(), left_alone::by_the_roster(&roster, &directory.known()));
+        let recent = budget.left_alone.as_ref().filter(|it| it.0.elapsed() < LOSSES_KEPT_FOR);
+        recent.is_some_and(|it| it.1.contains(operator))
+            || budget.left_alone_in.get_or_insert_with(work_out).1.contains(operator)
     }
 
     /// How many of one operator's copies may go into the room that publishes leave.

@@ -10,6 +10,7 @@ use prometheus_client::{
 pub struct Metrics {
     pub received: Counter,
     pub charged: Counter,
+    pub decodable: Counter,
     pub sent: Counter,
     pub decoded: Counter,
     pub beyond_repair: Counter,
@@ -28,6 +29,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("blocks_received", "Blocks copied from other servers", &metrics.received),
             ("charged_blocks", "Copies taken on one operator's word", &metrics.charged),
+            ("decodable_blocks", "Last copies that others could decode", &metrics.decodable),
             ("blocks_sent", "Blocks copied to other servers", &metrics.sent),
             ("stripes_decoded", "Stripes decoded because a block had no copy", &metrics.decoded),
             ("stripes_beyond_repair", "Times a stripe had too few columns", &metrics.beyond_repair),

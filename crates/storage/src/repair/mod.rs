@@ -14,6 +14,7 @@ mod exposure;
 mod first_moves;
 mod footprint;
 mod jobs;
+mod left_alone;
 mod machine;
 mod metrics;
 mod plan;

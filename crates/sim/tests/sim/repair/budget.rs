@@ -70,6 +70,17 @@ fn refused_blocks_are_offered_again_and_the_alarms_end_once_they_are_taken() {
 }
 
 #[test]
+#[should_panic(expected = "B551:")]
+fn known_bug_b551_a_budget_that_is_used_up_stays_so_when_holders_restart() {
+    World::run(2, async |world| {
+        let cluster = with_a_spender(&world).await;
+        all_holders(&cluster)[1..].iter().for_each(|it| it.restart());
+        sleep(4 * PROMPT).await;
+        assert_eq!(cluster.metric("repair_charged_blocks"), 0.0, "B551: it was renewed");
+    });
+}
+
+#[test]
 fn ordinary_losses_and_moves_are_charged_to_nobody() {
     World::run(3, async |world| {
         let cluster = settled(&world, ClusterSpec { newcomers: 6, ..Default::default() }).await;
@@ -154,5 +165,10 @@ fn charges_two_servers_of_one_operator(columns: usize) {
         assert_eq!(cluster.census().under_replicated(), 0);
         let charged = cluster.metric("repair_charged_blocks") as usize;
         assert!(charged >= 6 * DATA_COLUMNS, "only {charged} were charged");
+        // No column may get in on the pair's word that it is not a last copy.
+        let decoded = cluster.metric("repair_stripes_decoded") as usize;
+        let decodable = cluster.metric("repair_decodable_blocks") as usize;
+        let counts = [charged, decoded, decodable];
+        assert!(counts.iter().sum::<usize>() >= 6 * columns, "{counts:?} are too few");
     });
 }

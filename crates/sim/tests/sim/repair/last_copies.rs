@@ -40,21 +40,69 @@ fn b5002_an_outage_that_loses_nothing_costs_no_budget() {
     });
 }
 
-/// Most stripes then need the last copies of one operator, and so look like invented ones.
+/// Revokes two operators of four and one more holder. Most stripes then need the last copies of one
+/// operator, and so look like invented ones.
+async fn lose_over_half(cluster: &Cluster) {
+    let all = all_holders(cluster);
+    let operators = [all[0], all[1]].map(|it| it.member.operator);
+    let lost = all.iter().filter(|it| operators.contains(&it.member.operator));
+    for holder in lost.chain([&all[2]]) {
+        holder.kill();
+        assert_eq!(cluster.order(Order::Revoke(holder.id())).await, 3);
+    }
+}
+
+async fn assert_none_stays_single(cluster: &Cluster, time: Duration) {
+    sleep(time).await;
+    let single = blocks(cluster).filter(|it| holders(cluster, it).len() < 2).count();
+    assert_eq!((single, cluster.metric("repair_budget_refus")), (0, 0.0));
+}
+
 #[test]
 fn b5002_no_block_stays_single_when_two_operators_of_four_and_one_more_holder_are_lost() {
     World::run(3, async |world| {
         let cluster = full_network(&world).await;
-        let all = all_holders(&cluster);
-        let operators = [all[0], all[1]].map(|it| it.member.operator);
-        let lost = all.iter().filter(|it| operators.contains(&it.member.operator));
-        for holder in lost.chain([&all[2]]) {
-            holder.kill();
-            assert_eq!(cluster.order(Order::Revoke(holder.id())).await, 3);
+        lose_over_half(&cluster).await;
+        assert_none_stays_single(&cluster, P4 / 10).await;
+    });
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b5002_nor_when_the_copies_can_be_made_only_over_an_hour_later() {
+    World::run(3, async |world| {
+        let cluster = full_network(&world).await;
+        all_holders(&cluster).iter().for_each(|it| it.disk.set_read_only(true));
+        lose_over_half(&cluster).await;
+        sleep(2 * P4 + P4 / 6).await;
+        all_holders(&cluster).iter().for_each(|it| it.disk.set_read_only(false));
+        for _ in 0..40 {
+            sleep(PROMPT).await;
+            assert_eq!(cluster.metric("repair_budget_refusing"), 0.0);
         }
-        sleep(P4 / 10).await;
-        let single = blocks(&cluster).filter(|it| holders(&cluster, it).len() < 2).count();
-        assert_eq!((single, cluster.metric("repair_budget_refus")), (0, 0.0));
+        // All copies do not fit, and some third ones came before second ones this time.
+        let has_room = |it: &&SimServer| it.is_running() && it.store().room() > 0;
+        let with_room = Vec::from_iter(all_holders(&cluster).into_iter().filter(has_room));
+        for address in blocks(&cluster) {
+            if let [only] = holders(&cluster, &address)[..] {
+                assert!(with_room.iter().all(|it| it.member.operator == only.member.operator));
+            }
+        }
+    });
+}
+
+#[test]
+fn b5002_nor_when_all_holders_restart_after_the_revocation() {
+    World::run(3, async |world| {
+        let cluster = full_network(&world).await;
+        all_holders(&cluster).iter().for_each(|it| it.disk.set_read_only(true));
+        lose_over_half(&cluster).await;
+        sleep(PROMPT).await;
+        for holder in all_holders(&cluster).into_iter().filter(|it| it.is_running()) {
+            holder.disk.set_read_only(false);
+            holder.restart();
+        }
+        assert_none_stays_single(&cluster, P4 / 6).await;
     });
 }
 

@@ -1,6 +1,6 @@
 //! One admitted holder tries to keep the others from repairing.
 
-use std::{future::ready, sync::Arc};
+use std::{collections::BTreeMap, future::ready, sync::Arc};
 
 use futures::future::join_all;
 use rand::Rng;
@@ -358,6 +358,49 @@ const LEFT_BY_0_7: usize = 55;
 /// The same once publishes have stopped at 55%.
 const LEFT_BY_PUBLISHES: usize = 90;
 
+/// A network whose fullest holder has so much `room`, and the blocks that its rogue has invented.
+async fn filled_until(world: &World, room: usize) -> (Cluster, BTreeMap<u64, Block>) {
+    let cluster = settled(world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
+    let (mut invented, mut rng) = (BTreeMap::new(), world.rng());
+    for stripe in (0..45).map(|_| Stripe::padded(&[], &rng.random())) {
+        let stamp = cluster.pass.stamp(&stripe.name());
+        let columns = (0..COLUMNS as u8).map(|column| stripe.block(column, stamp).into_inner());
+        invented.extend(columns.map(|block| (block.address.position(), block)));
+    }
+    // It paid for one column of each stripe while there was room, and then the network filled.
+    let roster = rogue(&cluster).directory().current();
+    for block in invented.values().filter(|block| block.address.column == 0) {
+        for holder in placement::holders(roster.ring(), block.address.position()) {
+            cluster.server(&holder.id()).store().put(&[block.clone().check().unwrap()]).unwrap();
+        }
+    }
+    while all_holders(&cluster).iter().all(|it| it.store().room() > room) {
+        cluster.plant_random();
+    }
+    (cluster, invented)
+}
+
+/// Has the rogue keep offering them.
+fn start_flood(cluster: &Cluster, invented: BTreeMap<u64, Block>, parts: usize) {
+    rogue(cluster).restart_answering(|node, router| {
+        let store = rogue(cluster).store();
+        answer_surveys(router, move |position| store.contains_at(position));
+        pester_each(node, Duration::from_secs(1), |number| {
+            let part = invented.keys().skip(number % parts).step_by(parts);
+            Arc::new(Supply(part.map(|position| (*position, Need::SecondCopy)).collect()))
+        });
+        let block = invented.values().next().unwrap().clone();
+        pester(
+            node,
+            Duration::from_secs(1),
+            Put { block, reason: Reason::WriteBack, nonce: [0; 16] },
+        );
+        router.route::<Pull>(move |_, it| {
+            ready(it.positions.iter().map(|at| invented.get(at).cloned()).collect())
+        });
+    });
+}
+
 /// A rogue offers invented blocks for `time` to a network with so much `room`, and a holder is lost.
 /// Returns the least room that was free before that, and how many saved blocks stay short.
 fn after_a_flood_of(time: Duration, room: usize, seed: u64) -> (usize, usize) {
@@ -374,45 +417,9 @@ fn after_a_flood_and_restarts(
     parts: usize,
 ) -> (usize, usize) {
     World::run(seed, async |world| {
-        let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
-        let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
-        for stripe in (0..45).map(|_| Stripe::padded(&[], &rng.random())) {
-            let stamp = cluster.pass.stamp(&stripe.name());
-            let columns = (0..COLUMNS as u8).map(|column| stripe.block(column, stamp).into_inner());
-            invented.extend(columns.map(|block| (block.address.position(), block)));
-        }
-        // It paid for one column of each stripe while there was room, and then the network filled.
-        let roster = rogue(&cluster).directory().current();
-        for block in invented.values().filter(|block| block.address.column == 0) {
-            for holder in placement::holders(roster.ring(), block.address.position()) {
-                cluster
-                    .server(&holder.id())
-                    .store()
-                    .put(&[block.clone().check().unwrap()])
-                    .unwrap();
-            }
-        }
-        while all_holders(&cluster).iter().all(|it| it.store().room() > room) {
-            cluster.plant_random();
-        }
+        let (cluster, invented) = filled_until(&world, room).await;
         let before = Vec::from_iter(all_holders(&cluster).iter().map(|it| it.store().room()));
-        rogue(&cluster).restart_answering(|node, router| {
-            let store = rogue(&cluster).store();
-            answer_surveys(router, move |position| store.contains_at(position));
-            pester_each(node, Duration::from_secs(1), |number| {
-                let part = invented.keys().skip(number % parts).step_by(parts);
-                Arc::new(Supply(part.map(|position| (*position, Need::SecondCopy)).collect()))
-            });
-            let block = invented.values().next().unwrap().clone();
-            pester(
-                node,
-                Duration::from_secs(1),
-                Put { block, reason: Reason::WriteBack, nonce: [0; 16] },
-            );
-            router.route::<Pull>(move |_, it| {
-                ready(it.positions.iter().map(|at| invented.get(at).cloned()).collect())
-            });
-        });
+        start_flood(&cluster, invented, parts);
         sleep(time).await;
         for _ in 0..restarts {
             let others =
@@ -470,6 +477,24 @@ fn known_bug_b551_nor_in_a_network_that_an_older_version_has_filled() {
     }
 }
 
+/// OPS18. The outage loses nothing, but the holders cannot know that of those that come back.
+#[test]
+#[should_panic(expected = "B551:")]
+fn known_bug_b551_nor_just_after_an_outage_that_left_it_alone() {
+    World::run(13, async |world| {
+        let (cluster, invented) = filled_until(&world, LEFT_BY_PUBLISHES).await;
+        let victims = [1, 4, 5, 7].map(|it| &cluster.servers[it]);
+        drop_from_roster(&cluster, &victims).await;
+        victims.iter().for_each(|it| it.restart());
+        sleep(PROMPT).await;
+        all_holders(&cluster).iter().for_each(|it| it.disk.set_read_only(false));
+        start_flood(&cluster, invented, 7);
+        sleep(P4 / 6).await;
+        let least = all_holders(&cluster).iter().map(|it| it.store().room()).min().unwrap();
+        assert!(least >= 40, "B551: {least} free slots");
+    });
+}
+
 #[test]
 fn b551_nor_does_a_flood_that_outlasts_every_deadline_leave_a_saved_block_short() {
     let flood =
@@ -516,7 +541,7 @@ fn a_flood_of_repair_calls_takes_one_thread_and_one_turn_in_two() {
 fn real_last_copies_spread_after_a_rogue_has_spent_the_budgets_of_honest_operators() {
     World::run(14, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
-        let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
+        let (mut invented, mut rng) = (BTreeMap::new(), world.rng());
         for stripe in (0..12).map(|_| Stripe::padded(&[], &rng.random())) {
             let stamp = cluster.pass.stamp(&stripe.name());
             let columns = (0..COLUMNS as u8).map(|column| stripe.block(column, stamp).into_inner());
