@@ -13,6 +13,7 @@ use shelf_net::{
     safety::{self, CopyCounts},
 };
 use shelf_node::calls::usage::Counted;
+use tokio::time::Instant;
 
 use super::{Repair, calls::Exposed, machine::Ranges, plan::Group};
 
@@ -65,7 +66,10 @@ impl Repair {
             with_two: short.saturating_sub(with_one),
             with_three: self.summary(&(0..=u64::MAX)).count.saturating_sub(short),
         };
-        Counted { exposed: self.exposed(), counts, holders, is_behind: uncounted > 0 }
+        let is_empty = self.store.is_empty();
+        let is_behind =
+            uncounted > 0 || self.machine.lock().may_have_unknown_loss(Instant::now(), is_empty);
+        Counted { exposed: self.exposed(), counts, holders, is_behind }
     }
 
     fn count_in(&self, ranges: impl Iterator<Item = RangeInclusive<u64>>) -> u64 {

@@ -1,7 +1,13 @@
 //! Repair asks whether others know a stripe before it stores a block, which must not keep wiped disks empty.
 
-use shelf_net::rpc::Call;
-use shelf_server::repair::calls::Refill;
+use futures::future::join_all;
+use shelf_format::BLOCK_BYTES;
+use shelf_net::rpc::{Call, Peers};
+use shelf_server::{
+    Limits,
+    calls::usage::{AskCondition, Condition},
+    repair::calls::Refill,
+};
 
 use super::*;
 
@@ -42,4 +48,41 @@ fn told_by_wiped_holders(stewards_down: usize) -> usize {
 fn in_a_large_fleet_wiped_holders_dial_the_others_only_if_a_steward_is_down() {
     let told = crate::in_parallel([0, 1], |down| told_by_wiped_holders(*down));
     assert!(told[0] == 0 && told[1] >= 79, "{told:?}");
+}
+
+/// `steward status` passes only if no holder is behind, or knows of a block that lacks a copy.
+#[test]
+fn b5530_some_holder_says_so_at_every_moment_while_a_blank_or_old_disk_lacks_blocks() {
+    crate::in_parallel([false, true], |is_old| {
+        World::run(2, async |world| {
+            let limits = Limits { repair_rate: Some(BLOCK_BYTES as u64), ..Limits::default() };
+            let plan = ClusterSpec { limits, ..ClusterSpec::default() };
+            let mut cluster = settled(&world, plan).await;
+            let backup = cluster.servers[1].backup();
+            let later = Vec::from_iter((0..4).map(|_| cluster.plant_random()));
+            cluster.seed_stripes.extend(later);
+            if *is_old {
+                cluster.servers[1].roll_back(&backup)
+            } else {
+                cluster.servers[1].wipe()
+            }
+            cluster.servers[1].restart();
+            let steward = &cluster.stewards[0];
+            let peers = Peers::new(steward.machine.host(), steward.machine.contact().id);
+            let holders = all_holders(&cluster);
+            let is_all_well = async || {
+                let ask =
+                    holders.iter().map(|it| peers.call(&it.member.contact, &AskCondition, PROMPT));
+                join_all(ask).await.into_iter().all(|answer| {
+                    let Ok(Some(Condition { copies, .. })) = answer else { return false };
+                    !copies.is_behind && copies.counts.short_blocks() == 0
+                })
+            };
+            while !is_all_well().await {
+                assert!(world.elapsed() < P4 / 6, "it never passes");
+                sleep(Duration::from_millis(20)).await;
+            }
+            assert_eq!(short_of_copies(&cluster), 0);
+        })
+    });
 }

@@ -77,6 +77,11 @@ impl Sweep {
         self.steps.is_multiple_of(FALLBACKS_EVERY_STEPS)
     }
 
+    /// Whether it has yet to hear enough to tell that this disk is not a blank or an old one.
+    pub fn is_unsure(&self, is_store_empty: bool) -> bool {
+        self.started_with.is_some() && (self.visited == 0 || is_store_empty)
+    }
+
     /// Ends a step, and returns the pause before the next.
     pub fn advance(&mut self, swept: &Swept, rng: &mut impl Rng) -> Duration {
         self.after = swept.last_peer;
