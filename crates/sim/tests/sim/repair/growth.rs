@@ -60,8 +60,7 @@ fn a_file_is_read_in_time_however_fast_the_ring_grows() {
 }
 
 #[test]
-#[should_panic(expected = "B2203")]
-fn known_bug_b2203_a_file_is_read_in_time_from_founders_with_narrow_ports() {
+fn b2203_a_file_is_read_in_time_from_founders_with_narrow_ports() {
     World::run(0, async |world| {
         let plan = ClusterSpec { newcomers: 48, slots: 200, ..ClusterSpec::default() };
         let (cluster, content) = (settled(&world, plan).await, world.random_bytes(600_000));
@@ -74,6 +73,18 @@ fn known_bug_b2203_a_file_is_read_in_time_from_founders_with_narrow_ports() {
         grow(&cluster).await;
         let reader = cluster.client(Lane::Reader).await;
         assert!(timeout(P3, reader.fetch_bytes(&key)).await.expect("B2203").unwrap() == content);
+    });
+}
+
+#[test]
+fn b2203_repair_fetches_no_block_just_to_see_that_a_founder_still_has_it() {
+    World::run(1, async |world| {
+        let (cluster, ..) = founded(&world, SLOW / 8).await;
+        grow(&cluster).await;
+        // A start checks the next column of every block.
+        founders(&cluster).iter().for_each(|it| it.restart());
+        sleep(P3).await;
+        assert_eq!(cluster.metric("holder_served_blocks"), 0.0);
     });
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use shelf_format::BlockAddress;
-use shelf_net::placement::{COPIES, Placement};
+use shelf_net::placement::{self, COPIES, Placement};
 use shelf_node::displaced;
 
 use crate::{
@@ -38,14 +38,35 @@ impl Repair {
         }
     }
 
+    /// Those of `addresses` that two of their holders from before a growth list. They are believed
+    /// as rightful ones are, or each block that has yet to move would be fetched to see that it exists.
+    pub(super) async fn kept_by_former_holders(
+        self: &Arc<Self>,
+        mut addresses: Vec<BlockAddress>,
+    ) -> BTreeSet<BlockAddress> {
+        let roster = self.roster();
+        if !roster.is_growing() {
+            return BTreeSet::new();
+        }
+        addresses.sort_by_cached_key(BlockAddress::position);
+        let former =
+            |at| Group::new(at..=at, vec![at], placement::holders(roster.settled_ring(), at));
+        let groups = addresses.iter().map(BlockAddress::position).map(former).collect();
+        let groups = self.survey(groups, |group, _| NextAction::Ask(group.unasked())).await;
+        let kept = addresses.into_iter().zip(groups).filter(|it| it.1.holders(0).len() > 1);
+        kept.map(|it| it.0).collect()
+    }
+
     /// Those of the `lost` blocks that a server sends which their group has not asked. Its word would
     /// not do, or two liars anywhere could keep a block from being decoded.
     pub(super) async fn shown_elsewhere(
         self: &Arc<Self>,
         mut lost: Vec<(BlockAddress, &Group)>,
     ) -> BTreeSet<BlockAddress> {
+        let kept = self.kept_by_former_holders(lost.iter().map(|it| it.0).collect()).await;
+        lost.retain(|it| !kept.contains(&it.0));
         if lost.is_empty() {
-            return BTreeSet::new();
+            return kept;
         }
         displaced::refresh(&self.node).await;
         lost.sort_by_key(|(_, asked)| asked.positions[0]);
@@ -74,7 +95,7 @@ impl Repair {
             None
         };
         let groups = Vec::from_iter(lost.iter().map(|it| it.0).zip(groups));
-        each(groups, show).await.into_iter().flatten().collect()
+        each(groups, show).await.into_iter().flatten().chain(kept).collect()
     }
 
     /// Has each fallback prove one of the blocks that count as kept only because of its word.

@@ -105,7 +105,9 @@ impl Repair {
         waits: Vec<(BlockAddress, Duration)>,
     ) -> Event {
         let grace = self.node.directory.network().grace.max(Duration::from_secs(1));
-        let suspects = Suspects { waits: BTreeMap::from_iter(waits), grace };
+        let mut suspects = Suspects { waits: BTreeMap::from_iter(waits), grace };
+        let unmoved = self.kept_by_former_holders(suspects.waits.keys().copied().collect()).await;
+        suspects.waits.retain(|it, _| !unmoved.contains(it));
         let Findings { mut shown, lost, busy, listed, believed, left_out } =
             self.check_suspects(&suspects).await;
 
@@ -157,7 +159,7 @@ impl Repair {
         let parked = settled.extract_if(.., |it| left_out.contains(it));
         let overdue = parked.filter(|it| suspects.waits[it] >= REPAIR_DEADLINE);
         self.unpark(overdue.map(|it| it.stripe).collect()).await;
-        settled.extend(given_up);
+        settled.extend(given_up.into_iter().chain(unmoved));
         Event::RequestedRebuilds { settled, lost }
     }
 
