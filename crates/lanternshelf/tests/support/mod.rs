@@ -167,10 +167,8 @@ impl Net {
         self.testnet("census").json()
     }
 
-    /// Waits for `steward status` to pass. It does not until the holders have read their disks.
     pub fn await_status(&self) {
-        let status = || program("steward status").flag("--dir", self.dir().join("stewards/0"));
-        eventually("the status passes", || status().output().status.success());
+        status_passes_after_start(&self.dir().join("stewards/0"));
     }
 
     pub fn is_whole(&self) -> bool {
@@ -219,6 +217,20 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(start.elapsed() < Duration::from_secs(120), "never happened: {what}");
         sleep(Duration::from_millis(20));
     }
+}
+
+/// `steward status` fails until the holders have read their disks, which gets one grace period.
+/// Only a run that began after that counts against it, however long a run takes.
+pub fn status_passes_after_start(steward: &Path) {
+    let file = fs::read_to_string(steward.join("network.toml")).unwrap();
+    let seconds = file.lines().find_map(|it| it.strip_prefix("grace_seconds = ")).unwrap();
+    let (start, grace) = (Instant::now(), Duration::from_secs(seconds.parse().unwrap()));
+    eventually("the status passes", || {
+        let is_due = start.elapsed() >= grace;
+        let output = program("steward status").flag("--dir", steward).output();
+        assert!(output.status.success() || !is_due, "it fails after {grace:?}: {output:?}");
+        output.status.success()
+    });
 }
 
 /// The first word of a field in `/proc/PID/status`, if the process exists.

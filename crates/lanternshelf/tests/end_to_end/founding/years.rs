@@ -35,7 +35,7 @@ impl Coalition {
         net.steward("bo", "approve 1,2-12").ok();
         net.await_present(12);
         net.make_pass();
-        eventually("all is well", || net.steward("ann", "status").output().status.success());
+        crate::support::status_passes_after_start(&net.path("ann"));
         (net, stewards, servers)
     }
 

@@ -127,9 +127,13 @@ impl Play<'_> {
         drop(home);
 
         let have_equal_notices = || {
-            // The holder may have written its notices again since the last look.
-            self.forget_notices_if_planted();
             self.look_at_notices();
+            // That look ends with the planted loss, which the holder may mend before the next.
+            // Only F3 may gain from seeing it at once.
+            if self.has_bug(Bug::ForgetsNotices) {
+                let holder = self.holders()[0];
+                let _not_judged = self.notices.borrow_mut().look(holder, holder.notices_on_disk());
+            }
             self.notices.borrow().check_latest(&self.holders())
         };
         self.stage.judge(Promise::F3, within(COMPARING, have_equal_notices).await);
@@ -150,10 +154,6 @@ impl Play<'_> {
             let verdicts = self.notices.borrow_mut().look(holder, held);
             verdicts.into_iter().for_each(|(promise, it)| self.stage.judge(promise, it));
         }
-        self.forget_notices_if_planted();
-    }
-
-    fn forget_notices_if_planted(&self) {
         if self.has_bug(Bug::ForgetsNotices) {
             self.holders()[0].wipe_notices();
         }

@@ -292,8 +292,8 @@ fn b5009_a_start_with_a_date_that_is_a_month_ahead_skips_no_round() {
     });
 }
 
-#[test]
-fn b5006_a_holder_on_a_small_plan_gives_all_that_it_may_keep_in_three_rounds() {
+/// The bytes of spare copies that a holder gives each second while it is behind, and its limits.
+fn giving_on_a_small_plan() -> (f64, Limits) {
     World::run(9, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { seed_stripes: 40, ..quick(60) });
         sleep(MINUTE).await;
@@ -306,8 +306,22 @@ fn b5006_a_holder_on_a_small_plan_gives_all_that_it_may_keep_in_three_rounds() {
         sleep(MINUTE / 3).await;
         let before = giver.metric("spare_given_blocks");
         sleep(MINUTE / 2).await;
-        let rate = (giver.metric("spare_given_blocks") - before) * BLOCK_BYTES as f64 / 30.0;
-        let needed = block_bytes_max(&limits, 5 * MINUTE).unwrap() / (3 * ROUND).as_secs();
-        assert!(rate > 1.25 * needed as f64, "{rate} bytes a second, of {needed}");
-    });
+        ((giver.metric("spare_given_blocks") - before) * BLOCK_BYTES as f64 / 30.0, limits)
+    })
+}
+
+#[test]
+fn b5006_a_holder_on_a_small_plan_gives_all_that_it_may_keep_in_three_rounds() {
+    let (rate, limits) = giving_on_a_small_plan();
+    let needed = block_bytes_max(&limits, 5 * MINUTE).unwrap() / (3 * ROUND).as_secs();
+    assert!(rate > 1.25 * needed as f64, "{rate} bytes a second, of {needed}");
+}
+
+/// SPARE4, which that outranks.
+#[test]
+#[should_panic(expected = "B5006:")]
+fn known_bug_b5006_giving_takes_a_twentieth_of_a_plans_bandwidth() {
+    let (rate, limits) = giving_on_a_small_plan();
+    let allowed = limits.bandwidth.unwrap() as f64 / 20.0 + BLOCK_BYTES as f64 / 15.0;
+    assert!(rate <= allowed, "B5006: {rate} bytes a second, of {allowed}");
 }

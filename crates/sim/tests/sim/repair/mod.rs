@@ -24,6 +24,7 @@ mod refilling;
 mod remains;
 mod retiring;
 mod rogues;
+mod stand_ins;
 mod steps;
 mod twins;
 mod uneven;
