@@ -65,9 +65,9 @@ B5440's script was also copied, with the new advice. That copy was not found, so
 These changes came after that reading.
 
 - **Restored:** The two `b551_…` tests run both floods, and the old scene wants 40 slots and no block short on each seed. B1820 has an expected failure again. The revoked tenth has 120 s, and the ratio of 14 is an expected failure under K16.
-- **A changed claim:** `two_servers_of_one_operator_…` runs 16 and 24 columns, and wants 16 of each stripe charged. 0.8 wanted 24 charged or decoded, but since B5002 the rest are free.
-- **Listed in the README, and still without an expected failure:** FILM1, OPS18, SPARE4, C8, PUB16 and R14.
-- **Not yet restored:** the plant `ForgetsNotices`, and the wait for the status after a start.
+- **Restored later:** `two_servers_of_one_operator_…` wants 16 columns of each stripe charged, and all 24 charged, decoded or counted as free because others could decode them. `ForgetsNotices` has its extra look judged for F3 alone. The status has one grace period after a start.
+- **Listed in the README, and still without an expected failure:** FILM1, C8 and PUB16.
+- **Changed later:** `hints::without_hints` found a seed that put a block in slot 1. Slots are now chosen otherwise (B5036), so its disk refuses every other slot. It asserts the same. `b5006_…` shares its scene with the expected failure for SPARE4.
 
 Two statistical tests failed once other changes had shifted their draws. Each now takes more samples, with the same rule.
 

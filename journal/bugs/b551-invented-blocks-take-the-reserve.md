@@ -86,3 +86,8 @@ The full recall must not land before it, since that would trade room for real bl
 
 Holders now fetch a whole offer while a budget is mostly unused. The tests' flood then paid several of them for the same blocks, left 40 to 53 slots on 16 seeds, and so no longer showed the bug. That was the flood's waste, and no fix.
 One that offers each holder other blocks leaves 33 to 43 slots in the fleet that 0.7 filled, and 55 to 66 at 55%. The expected failure now uses it.
+
+## All three parts are pinned
+
+`budget::known_bug_b551_…` shows the renewed budget, and `rogues::known_bug_b551_nor_just_after_…` the reserve that is opened to an operator that is left alone (OPS18).
+No new fix was built. The full recall needs an order that forgives, which is a new command. And B5002's last fix opens the reserve for longer, since P4 comes first.

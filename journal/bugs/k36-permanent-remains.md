@@ -57,3 +57,8 @@ A holder erased some of its unsaved copies just before each restart. In the simu
 A holder cannot tell a dead upload from a slow one. So each rule that frees the room also destroys paid work that cannot be read again, on a network with plenty of room. A publish abandons its copies only when room is short. None of this was kept.
 
 Handing the marks over is still not built. A file in shared memory can be swapped to disk, and outlives a stop, which breaks R2 and R14. The place for them would be systemd's store of file descriptors.
+
+## Handing the marks to the stewards
+
+Weighed, and not built. A holder that is told to stop could send its marks, encrypted under a key that it leaves on its disk and erases at the next start. Stewards would keep them in memory.
+That covers no crash. And a disk that is restored from a backup of that moment would take old marks for new, so that a sealed copy could give way. It would risk saved data for room.
