@@ -31,7 +31,7 @@ pub(super) fn by_losses(roster: &Roster, losses: &Losses) -> BTreeSet<Operator> 
 /// The same, if the holders that are gone had been spread evenly over the ring.
 pub(super) fn by_the_roster(roster: &Roster, known: &Known) -> BTreeSet<Operator> {
     let admitted: usize = HOLDER_HOUSES.iter().map(|it| roster.admitted_in(*it).len()).sum();
-    let before = admitted + revoked_and_not_replaced(known, admitted);
+    let before = admitted + revoked_and_not_replaced(roster, known, admitted);
     let gone = 1.0 - roster.holders().count() as f64 / before.max(1) as f64;
     alone_in_much(roster, |_, _| gone.powi(COPIES as i32 - 1))
 }
@@ -50,7 +50,7 @@ fn alone_in_much(roster: &Roster, chance: impl Fn(u64, Operator) -> f64) -> BTre
 
 /// By how many servers the latest revocations have shrunk a fleet that has so many `holders`.
 /// The table does not say which of them were guards.
-fn revoked_and_not_replaced(known: &Known, holders: usize) -> usize {
+fn revoked_and_not_replaced(roster: &Roster, known: &Known, holders: usize) -> usize {
     let mut rows = Vec::from_iter(known.snapshot().into_iter().flat_map(|it| it.dated_rows()));
     rows.sort_by_key(|it| it.0);
     let (mut revoked, mut admitted, mut most) = (0_usize, 0, 0);
@@ -58,8 +58,8 @@ fn revoked_and_not_replaced(known: &Known, holders: usize) -> usize {
         match &row.fact {
             Fact::Revoked(_) => revoked += 1,
             // A later version only changes a listing.
-            Fact::Server(it) if row.version == 1 && HOLDER_HOUSES.contains(&it.member.house) => {
-                admitted += 1;
+            Fact::Server(it) if row.version == 1 && !roster.is_waiting(&it.member.id()) => {
+                admitted += usize::from(HOLDER_HOUSES.contains(&it.member.house));
             }
             _ => {}
         }

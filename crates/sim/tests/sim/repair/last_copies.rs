@@ -6,8 +6,13 @@ use super::{budget::with_a_spender, *};
 
 /// 20 holders of four operators, whose disks are as full as publishes make them.
 async fn full_network(world: &World) -> Cluster {
+    full_network_with(world, 0).await
+}
+
+async fn full_network_with(world: &World, newcomers: usize) -> Cluster {
     let plan = ClusterSpec {
         servers: 30,
+        newcomers,
         operators: Some([2, 2]),
         seed_stripes: 100,
         slots: 650,
@@ -43,7 +48,7 @@ fn b5002_an_outage_that_loses_nothing_costs_no_budget() {
 /// Revokes two operators of four and one more holder. Most stripes then need the last copies of one
 /// operator, and so look like invented ones.
 async fn lose_over_half(cluster: &Cluster) {
-    let all = all_holders(cluster);
+    let all = &all_holders(cluster)[..20];
     let operators = [all[0], all[1]].map(|it| it.member.operator);
     let lost = all.iter().filter(|it| operators.contains(&it.member.operator));
     for holder in lost.chain([&all[2]]) {
@@ -103,6 +108,29 @@ fn b5002_nor_when_all_holders_restart_after_the_revocation() {
             holder.restart();
         }
         assert_none_stays_single(&cluster, P4 / 6).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "B5002:")]
+fn known_bug_b5002_nor_when_holders_that_take_nothing_have_replaced_the_lost() {
+    World::run(3, async |world| {
+        let cluster = full_network_with(&world, 9).await;
+        let all = all_holders(&cluster);
+        all.iter().for_each(|it| it.disk.set_read_only(true));
+        lose_over_half(&cluster).await;
+        for newcomer in &all[20..] {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        }
+        sleep(PROMPT).await;
+        for holder in all[..20].iter().filter(|it| it.is_running()) {
+            holder.disk.set_read_only(false);
+            holder.restart();
+        }
+        for _ in 0..20 {
+            sleep(PROMPT).await;
+            assert_eq!(cluster.metric("repair_budget_refusing"), 0.0, "B5002: they are refused");
+        }
     });
 }
 
