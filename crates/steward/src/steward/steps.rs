@@ -5,12 +5,16 @@
 //! standing, and a server that has joined never waits again.
 //! `journal/growing-in-steps.md` has the reasons.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use shelf_net::{
     identity::ServerId,
     placement::HOLDER_HOUSES,
-    roster::{House, Member, Roster, Shelf, Tag},
+    roster::{House, List, Member, Roster, Shelf, Tag},
     safety,
 };
 use tokio::time::{Instant, sleep};
@@ -30,6 +34,8 @@ pub(super) struct Steps {
     seen: Option<Seen>,
     /// The waiting servers that we let in next.
     chosen: BTreeSet<ServerId>,
+    /// Those that our list has waiting and our roster has not, and since when.
+    let_in_at: BTreeMap<ServerId, Instant>,
     /// When the network was last found to store nothing.
     empty_at: Option<Instant>,
 }
@@ -44,6 +50,21 @@ struct Seen {
 }
 
 impl Steps {
+    /// Takes those that have joined out of `candidates`. An admission can reach us a moment before
+    /// the other voter's list that makes it wait, so our `own` list gives way only after a while.
+    fn drop_joined(
+        &mut self,
+        candidates: &mut BTreeSet<ServerId>,
+        roster: &Roster,
+        own: &List,
+        now: Instant,
+    ) {
+        let joined = candidates.extract_if(.., |id| roster.admitted(id).is_some());
+        let since = |id| (id, self.let_in_at.get(&id).copied().unwrap_or(now));
+        self.let_in_at = joined.filter(|id| own.is_waiting(id)).map(since).collect();
+        candidates.extend(self.let_in_at.iter().filter(|it| now - *it.1 < QUIET).map(|it| it.0));
+    }
+
     /// Those of `candidates` whose turn has not come. All have votes, and none has joined.
     fn held(
         &mut self,
@@ -60,7 +81,7 @@ impl Steps {
         } else if now - since >= QUIET {
             self.chosen = first_of_each_house(roster.waiting(), places);
         }
-        self.chosen.retain(|id| roster.is_waiting(id) && !roster.is_unheard(id));
+        self.chosen.retain(|id| candidates.contains(id) && !roster.is_unheard(id));
         candidates.retain(|id| !self.chosen.contains(id));
         candidates
     }
@@ -114,13 +135,14 @@ impl Shared {
         let listed = in_force.listings().map(|it| it.member.id());
         candidates.extend(listed.filter(|id| roster.is_waiting(id)));
         candidates.extend(further);
-        candidates.retain(|id| roster.admitted(id).is_none());
+        let (own, now) = (self.own_list(), Instant::now());
+        steps.lock().drop_joined(&mut candidates, &roster, &own, now);
         if candidates.is_empty() {
             return Vec::new();
         }
         let is_off = |id: &ServerId| further_off.contains(id) || self.detector.lock().is_off(id);
         let off = BTreeSet::from_iter(candidates.iter().copied().filter(is_off));
-        let held = steps.lock().held(&roster, candidates, Instant::now());
+        let held = steps.lock().held(&roster, candidates, now);
         let waiting = held.union(&off).flat_map(Tag::of_waiting);
         waiting.chain(off.iter().map(Tag::of_unheard)).collect()
     }
@@ -144,5 +166,35 @@ impl Shared {
                 steps.lock().empty_at = Some(Instant::now());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_net::{
+        identity::{Contact, Identity},
+        roster::{Network, found},
+    };
+
+    use super::*;
+
+    #[test]
+    fn b5511_a_steward_keeps_a_server_waiting_although_the_other_voters_list_is_late() {
+        let [steward, server] = [1, 2].map(|it| Identity::from_seed([it; 32]));
+        let contact = |it| Contact { id: ServerId::of(it), address: ([127, 0, 0, 1], 1000).into() };
+        let network = Network::new(vec![contact(&steward)], QUIET, true);
+        let member = Member::new(contact(&server), House::Middle, [0; 8]);
+        let pass = shelf_format::Pass::from_seed([0; 32]).key();
+        let roster =
+            found(network, [&steward], &[member], pass, QUIET).unwrap().directory().current();
+        let own = List { silent: Tag::of_waiting(&member.id()).into(), ..List::default() };
+
+        let (mut steps, start) = (Steps::default(), Instant::now());
+        let is_candidate = |after| {
+            let mut candidates = BTreeSet::from([member.id()]);
+            steps.drop_joined(&mut candidates, &roster, &own, start + after);
+            !candidates.is_empty()
+        };
+        assert_eq!([Duration::ZERO, QUIET / 2, QUIET].map(is_candidate), [true, true, false]);
     }
 }
