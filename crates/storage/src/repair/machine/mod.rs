@@ -374,6 +374,10 @@ impl Machine {
     fn roster_changed(&mut self, now: Instant, roster: Arc<Roster>) {
         let was_active =
             std::mem::replace(&mut self.is_active, is_listed_holder(&roster, &self.me));
+        // An admission comes in several rosters, and many moves for the first would be made twice.
+        if roster.is_growing() && roster.holders().count() > self.roster.holders().count() {
+            self.queue.drop_moves();
+        }
         self.roster = roster.clone();
         // A random wait also makes many changes one.
         let spread = stagger::window(&roster);

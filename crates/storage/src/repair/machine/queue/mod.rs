@@ -231,6 +231,14 @@ impl FetchQueue {
         accepted
     }
 
+    /// Forgets the moves that wait. Their sources offer again those that are still worth making.
+    pub fn drop_moves(&mut self) {
+        let moves = self.offers.blocks.iter().filter(|it| it.1.need() == Some(Need::Move));
+        for position in Vec::from_iter(moves.map(|it| *it.0)) {
+            self.offers.edit(position, ArrayVec::clear);
+        }
+    }
+
     /// Takes up to `blocks` of the cap that no missing copy needs, and says how many it got.
     pub fn take_spare(&mut self, now: Instant, blocks: usize) -> Option<usize> {
         let spare = self.cap.available(now).min(blocks);
