@@ -10,7 +10,7 @@ other builds. It needs Python 3.11.
         may move its own data in 2 hours. Each takes half an hour and 4 GB in TMPDIR.
   visited
         3 of 30 servers are lost, all holders, while visitors keep fetching. Disks and ports are in
-        the full fleet's proportion, in a fifth of the time. It takes 15 minutes and 8 GB in TMPDIR.
+        the full fleet's proportion, in a fifth of the time. It takes 15 minutes and 11 GB in TMPDIR.
   storm, thrice
         A tenth is lost while 1,000 readers fetch, or three times in a row.
   disks, refill

@@ -153,3 +153,21 @@ The two changes were not measured apart.
 **Left.** The simulator did not show the miss, and the real script was not run again. So K16 stays open.
 
 **Test.** `capped::k16_a_visitor_who_comes_during_a_large_repair_…`, which fails without the fix.
+
+## The real script on that code
+
+Test builds, on 24 shared cores with a load of 30 to 70. P4 allows 360 s, and the script looks every 5 s and then takes 2 s to count.
+
+| Build | Repair | Visitors' 300 KB: median, worst |
+|---|---|---|
+| 5c53d416 | 358.3 s | 12.0 s, 24 s |
+| The same, with counters read each 10 s | 358.0 s | 11.7 s, 22 s |
+| Surveys put together during a large repair (removed) | 349.1 s, but the machine's disk filled and some visitors stopped | None |
+
+So it passed twice with nothing to spare, and a third run was not made. The script takes 11 GB, not the 8 that it said.
+
+**Trace.** The 17 survivors move 105 to 110 blocks a second in the end, which would do it all by 290 s. But for the first two minutes they move 55 to 80. Reads then take a third more, and repair makes 1,000 to 2,000 calls a second.
+
+**What failed.** I took those calls for many small surveys, and spaced surveys 10 s apart. A holder then made about 15 surveys, and still 7,000 calls. The first two minutes were no faster, so it was removed.
+
+**To try.** Count those calls by kind on real processes. The checks for blocks with no copy run in just those minutes, and their reads are outside the cap, as in B2203.

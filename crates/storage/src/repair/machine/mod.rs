@@ -94,8 +94,6 @@ pub struct Machine {
     absent: Vec<ServerId>,
     losses: Losses,
     schedule: Schedule,
-    /// Only urgent news starts a survey before this.
-    resting_until: Instant,
     surplus: Vec<Surplus>,
     distrusted: BTreeMap<ServerId, Instant>,
     /// When each server was last doubted, and for how long.
@@ -134,7 +132,6 @@ impl Machine {
             absent: absent_holders(&roster),
             losses: Losses::default(),
             schedule: Schedule::default(),
-            resting_until: now,
             surplus: Vec::new(),
             distrusted: BTreeMap::new(),
             doubts: BTreeMap::new(),
@@ -181,7 +178,6 @@ impl Machine {
             }
             Event::Restored(address) => {
                 // Nobody else has the block, so nobody else would see that it is short.
-                self.resting_until = now;
                 self.check_segment(address.position(), now);
                 // The search after the loss had no column of this stripe to start from. Other
                 // keepers get a while to restore theirs, which costs less than decoding them.
@@ -214,7 +210,7 @@ impl Machine {
                 self.timers.finish(Duty::AskGuards, (answer != Some(false)).then_some(now + pause));
             }
             Event::Reviewed { changed, losses, risk } => {
-                (self.losses, self.resting_until) = (losses, now);
+                self.losses = losses;
                 self.check(changed, now);
                 self.searches.add(now, risk);
                 self.timers.request(Duty::Search, now + GATHER);
@@ -233,7 +229,6 @@ impl Machine {
                     fetch.positions.iter().zip(deliveries).filter(|it| it.1 == Delivery::Kept);
                 for (&position, _) in kept {
                     if fetch.need == Need::FirstCopy {
-                        self.resting_until = now;
                         self.check_segment(position, now);
                     } else if fetch.need == Need::SecondCopy {
                         // Its source is watching it, and may be lost too.
@@ -287,10 +282,6 @@ impl Machine {
         while let Some((_, duty)) =
             self.timers.next().filter(|(due, _)| self.is_active && *due <= now)
         {
-            if matches!(duty, Duty::Survey) && now < self.resting_until {
-                self.timers.put_off(duty, self.resting_until);
-                continue;
-            }
             let job = self.start(duty, now);
             self.timers.start(duty, job.is_some());
             if job.is_some() {
@@ -355,7 +346,10 @@ impl Machine {
                 let old = std::mem::replace(&mut self.reviewed, new.clone());
                 Job::Review(Review { now, old, new, wiped, absent: take(&mut self.absent), losses })
             }
-            Duty::Survey => self.survey(now),
+            Duty::Survey => {
+                let grace = self.grace;
+                Job::Survey(self.schedule.take_due(now, |tries| back_off(grace, tries) / 2))
+            }
             Duty::RemoveSurplus => Job::RemoveSurplus(take(&mut self.surplus)),
             Duty::Sweep => {
                 self.distrusted.retain(|_, until| now < *until);
@@ -395,9 +389,6 @@ impl Machine {
     fn surveyed(&mut self, now: Instant, surveyed: Surveyed) {
         let Surveyed { postponed, unsettled, surplus, blocks } = surveyed;
         let rest = (REST_PER_BLOCK * blocks as u32).min(self.back_off(u32::MAX));
-        if !postponed.is_empty() {
-            self.resting_until = now;
-        }
         for (range, attempt) in postponed {
             self.schedule.add(range, attempt);
         }
@@ -415,17 +406,6 @@ impl Machine {
             self.timers.request(Duty::RemoveSurplus, now);
         }
         self.timers.finish(Duty::Survey, self.schedule.next_due());
-    }
-
-    /// During a large repair, the calls of many small surveys would take the port from its blocks.
-    /// So they are put together, and retries do not go early.
-    fn survey(&mut self, now: Instant) -> Job {
-        let (grace, is_large) = (self.grace, self.send_cap.holds_moves);
-        if is_large {
-            self.resting_until = now + self.back_off(u32::MAX) / 3;
-        }
-        let early = |tries| back_off(grace, tries) / if is_large { 8 } else { 2 };
-        Job::Survey(self.schedule.take_due(now, early))
     }
 
     fn check(&mut self, ranges: impl IntoIterator<Item = RangeInclusive<u64>>, due: Instant) {

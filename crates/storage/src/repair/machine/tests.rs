@@ -1,5 +1,4 @@
 use rand::SeedableRng;
-use shelf_format::{BlockAddress, StripeName};
 use shelf_net::{
     identity::{Contact, Identity},
     roster::{self, Member, Network},
@@ -108,22 +107,6 @@ fn an_unsettled_range_backs_off_to_half_the_grace_period_and_remembers_when_it_f
     rig.next();
     rig.handle(Event::Surveyed(Surveyed::default()));
     assert!(rig.next().is_none());
-}
-
-#[test]
-fn k16_during_a_large_repair_small_surveys_are_put_together_but_a_last_copy_does_not_wait() {
-    let mut rig = Rig::started();
-    rig.0.send_cap.holds_moves = true;
-    let mut wait_after = |event| {
-        rig.handle(event);
-        let Some((wait, Job::Survey(_))) = rig.next() else { panic!("no survey") };
-        rig.handle(Event::Surveyed(Surveyed::default()));
-        wait
-    };
-    let check = || Event::Check([5..=9].into());
-    assert_eq!([wait_after(check()), wait_after(check())], [GATHER, GRACE / 6]);
-    let address = BlockAddress { stripe: StripeName([1; 32]), column: 0 };
-    assert_eq!(wait_after(Event::Restored(address)), GATHER);
 }
 
 #[test]

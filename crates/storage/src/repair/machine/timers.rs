@@ -52,11 +52,6 @@ impl Timers {
         *due = Some(due.map_or(at, |due| due.min(at)));
     }
 
-    /// Moves the request for `duty` to the later time `until`.
-    pub fn put_off(&mut self, duty: Duty, until: Instant) {
-        self.0[duty as usize].due = Some(until);
-    }
-
     /// Whether `duty` has been requested for `at` or sooner.
     pub fn is_due_by(&self, duty: Duty, at: Instant) -> bool {
         self.0[duty as usize].due.is_some_and(|due| due <= at)
