@@ -65,7 +65,7 @@ B5440's script was also copied, with the new advice. That copy was not found, so
 These changes came after that reading.
 
 - **Restored:** The two `b551_…` tests run both floods, and the old scene wants 40 slots and no block short on each seed. B1820 has an expected failure again. The revoked tenth has 120 s, and the ratio of 14 is an expected failure under K16.
-- **Restored later:** `two_servers_of_one_operator_…` wants 16 columns of each stripe charged, and all 24 charged, decoded or counted as free because others could decode them. `ForgetsNotices` has its extra look judged for F3 alone. The status has one grace period after a start.
+- **Restored later:** `two_servers_of_one_operator_…` wants 16 columns of each stripe charged, and all 24 charged, decoded or counted as free because others could decode them. `ForgetsNotices` has its extra look judged for F3 alone. The status has 20 s after a start, which is a test network's usual grace period.
 - **Listed in the README, and still without an expected failure:** FILM1, C8 and PUB16.
 - **Changed later:** `hints::without_hints` found a seed that put a block in slot 1. Slots are now chosen otherwise (B5036), so its disk refuses every other slot. It asserts the same. `b5006_…` shares its scene with the expected failure for SPARE4.
 

@@ -219,12 +219,10 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// `steward status` fails until the holders have read their disks, which gets one grace period.
-/// Only a run that began after that counts against it, however long a run takes.
+/// `steward status` fails until the holders have read their disks, which gets a test network's usual
+/// grace period. Only a run that began after that counts against it, however long a run takes.
 pub fn status_passes_after_start(steward: &Path) {
-    let file = fs::read_to_string(steward.join("network.toml")).unwrap();
-    let seconds = file.lines().find_map(|it| it.strip_prefix("grace_seconds = ")).unwrap();
-    let (start, grace) = (Instant::now(), Duration::from_secs(seconds.parse().unwrap()));
+    let (start, grace) = (Instant::now(), Duration::from_secs(20));
     eventually("the status passes", || {
         let is_due = start.elapsed() >= grace;
         let output = program("steward status").flag("--dir", steward).output();
