@@ -26,8 +26,8 @@ pub struct Calendar {
     agreed: Mutex<Option<(Duration, Instant)>>,
     /// Draws the same holders each time, or liars would get a new chance at every question.
     sample: StdRng,
-    /// The middle one of their leads, when they were last asked.
-    usual_lead: Mutex<Option<Lead>>,
+    /// The middle one of their leads, and when they were last asked.
+    usual_lead: Mutex<Option<(Lead, Instant)>>,
 }
 
 impl Calendar {
@@ -35,8 +35,9 @@ impl Calendar {
         Self { agreed: Mutex::default(), sample, usual_lead: Mutex::default() }
     }
 
-    pub fn usual_lead(&self) -> Option<Lead> {
-        *self.usual_lead.lock()
+    /// `None` unless they have been asked since `time`.
+    pub fn usual_lead_since(&self, time: Instant) -> Option<Lead> {
+        self.usual_lead.lock().filter(|(_, at)| *at >= time).map(|(lead, _)| lead)
     }
 
     fn agreed_date(&self) -> Option<Duration> {
@@ -91,7 +92,8 @@ impl Spares {
         );
         let mut leads = Vec::from_iter(replies.into_iter().flatten().map(|it| it.lead));
         leads.sort_by_key(|it| it.applied_to(date));
-        *self.calendar.usual_lead.lock() = median(0..leads.len()).map(|middle| leads[middle]);
+        *self.calendar.usual_lead.lock() =
+            median(0..leads.len()).map(|middle| (leads[middle], Instant::now()));
         Some(leads)
     }
 }

@@ -33,7 +33,10 @@ impl Spares {
         let (date, given_to) = (self.date(), self.all_given_to());
         let bookmark = self.bookmark.lock();
         // A round that only this holder runs ahead is owed to nobody, and keepers may refuse it.
-        let agreed = self.calendar.usual_lead().unwrap_or(bookmark.lead).applied_to(date);
+        // But the others may take a grace period longer to see what it has seen.
+        let all_have_seen = self.watching.moved_on_at.lock().map(|at| at + 2 * self.grace());
+        let usual = self.calendar.usual_lead_since(all_have_seen.unwrap_or(self.started));
+        let agreed = usual.unwrap_or(bookmark.lead).applied_to(date);
         let is_late = given_to.date() + LAG_USUAL < bookmark.lead.applied_to(date).min(agreed);
         is_late || bookmark.backlog.is_some() || bookmark.is_crossing
     }

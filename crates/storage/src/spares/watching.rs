@@ -28,6 +28,8 @@ pub struct Watching {
     /// Says that the bookmark has changed.
     pub news: Notify,
     changed_at: Mutex<Option<Instant>>,
+    /// When its lead last grew.
+    pub moved_on_at: Mutex<Option<Instant>>,
 }
 
 impl Watching {
@@ -60,6 +62,9 @@ impl Spares {
                 self.bookmark.lock().run_ahead(self.date());
             }
             self.note_crossing();
+            if self.bookmark.lock().lead.ahead_until != before.lead.ahead_until {
+                *self.watching.moved_on_at.lock() = Some(Instant::now());
+            }
             if mem::replace(&mut generation, directory.generation()) != generation {
                 polls_left = polls_left.max(POLLS_AFTER_A_CHANGE);
             }

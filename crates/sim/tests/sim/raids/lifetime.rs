@@ -53,6 +53,35 @@ fn b5007_every_block_has_three_spare_copies_once_a_fleet_has_grown_past_27_holde
 }
 
 #[test]
+fn b5533_the_first_holders_to_run_ahead_owe_those_rounds_before_the_others_have_followed() {
+    World::run(15, async |world| {
+        let plan = ClusterSpec { newcomers: 30, seed_stripes: 12, ..quick(30) };
+        let cluster = Cluster::start(&world, plan);
+        // So they do not all look at the roster at the same moments.
+        for server in &cluster.servers {
+            server.restart();
+            sleep(GRACE / 60).await;
+        }
+        admit(&cluster, &cluster.servers[plan.servers..]).await;
+        let has_settled = |it: &SimServer| {
+            let roster = it.directory().current();
+            roster.len() == cluster.servers.len() && !roster.is_growing()
+        };
+        let given_once_done = async |holder: &SimServer| {
+            while !has_settled(holder) || holder.with(|it| it.spare_duty()) != Some(SpareDuty::Done)
+            {
+                assert!(world.elapsed() < 30 * MINUTE);
+                sleep(GRACE / 20).await;
+            }
+            holder.metric("spare_given_blocks") as usize
+        };
+        let before: usize = join_all(working(&cluster).map(given_once_done)).await.iter().sum();
+        sleep(MINUTE).await;
+        assert!(gifts(&cluster) - before < COLUMNS, "{} after {before}", gifts(&cluster));
+    });
+}
+
+#[test]
 fn b5007_a_file_that_is_published_during_a_dip_to_27_holders_gets_its_copies() {
     World::run(2, async |world| {
         let cluster = Cluster::start(&world, quick(42));
