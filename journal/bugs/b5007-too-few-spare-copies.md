@@ -26,7 +26,8 @@ With half of the holders slow, 32 of 720 blocks missed the round when others joi
 | The new giver gives all rounds ahead again | Each join would add copies to old blocks only (R2) |
 | **The new giver asks the former one how far it had come** | Chosen (`spares/inheriting.rs`). The others were only reasoned about |
 
-It also goes back for a block that repair brings late, and a newcomer runs ahead only once it has settled. Now none of the 720 misses the round.
+It also goes back for a block that repair brings late. Now none of the 720 misses the round.
+At first a newcomer also waited until it had settled. That was removed: in one simulated year it stayed new for 180 grace periods (B5534), and gave nothing ahead meanwhile.
 
 **Cost.** While it is ahead, a holder makes one small call to each former giver at a change of the ring. A former giver that lies can have it give the rounds ahead again, for the blocks whose turn has just passed between them.
 

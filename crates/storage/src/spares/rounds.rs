@@ -70,9 +70,7 @@ impl Spares {
             return false;
         }
         // A block that repair brought after the bookmark had passed it would miss its copy.
-        let roster = self.node.directory.current();
-        let is_new = roster.is_growing() && roster.is_new(&self.node.id);
-        if is_new || self.repair.is_busy() || self.watching.has_news_within(self.grace()) {
+        if self.repair.is_busy() || self.watching.has_news_within(self.grace()) {
             sleep(REPAIR_PAUSE.min(self.grace())).await;
         } else if !self.give_inherited().await
             && !self.give_towards(self.taken_up_to(target, date).await).await
