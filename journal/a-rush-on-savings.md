@@ -62,6 +62,7 @@ Other values, with 300 servers for a week and two rushes:
 | 2 | 96%, **13%** | 12,678, **0** | 92.4%, 88.5% | 0.19%, 0.07% | 91.6%, 91.5% |
 | 3 | 92%, **26%** | 6,002, **0** | 94.8%, 97.8% | 0.24%, 0.08% | 90.1%, 87.9% |
 
+With [B5470's fix](bugs/b5470-fast-steps-spent-the-rushs-reserve.md) too, 22, 14 and 26% lost their visit, **all could fetch 20 MB**, and 93.6, 91.4 and 97.6% of ordinary visitors had the whole timetable.
 No count of packets ended a link, and no stripe was lost. The model has no idle links, so what they [cost a plan](links-on-a-plan.md) is still left out.
 
 **A wrong guess,** in the earlier entry: that a refused visitor had to be sent to another guard. Drawing by port had failed there because of the second cause, which kept a guard with a plan to about four times its steady rate.

@@ -111,8 +111,10 @@ impl Bandwidth {
     /// Allots `rate` to a client of `lane`, if there is room for its priority.
     pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
         if lane.is_spare() {
-            let ceiling =
-                self.left_of((self.limits(node).total as f64 * (1.0 - UNLENT_SHARE)) as u64);
+            // Only the last step may spend the savings that are kept for a rush (B5470).
+            let is_last = lane.lower().is_none();
+            let limits = if is_last { self.limits(node) } else { self.usual_limits(node) };
+            let ceiling = self.left_of((limits.total as f64 * (1.0 - UNLENT_SHARE)) as u64);
             return self.spare.lend_circuit(ceiling, rate).map(Grant::Lent);
         }
         self.grant_within(self.limits(node), lane, rate, priority)
@@ -203,11 +205,10 @@ impl Bandwidth {
             (spare * PLANNED_SHARE) as u64
         };
         let limits = self.limits(node);
-        let usual = self.range(node).usual(node.allowance()).less(self.bill.on_steady_lanes());
         // A newcomer gets a step whatever was planned, unless repair leaves nothing further on.
         let is_shut = limits.onward == 0 && node.usual_repair_need.load(Relaxed) > 0;
         Room {
-            planned: planned(usual).min(self.spare.ceiling()),
+            planned: planned(self.usual_limits(node)).min(self.spare.ceiling()),
             for_a_rush: planned(limits),
             most: if is_shut { 0 } else { self.left_of(limits.total) },
             links: node.limits.clients_max.div_ceil(CLIENTS_PER_FAST_LINK),
@@ -243,6 +244,11 @@ impl Bandwidth {
 
     fn limits(&self, node: &Node) -> RateLimits {
         self.gross_limits(node).less(self.bill.on_steady_lanes())
+    }
+
+    /// The same, without the savings that are kept for a rush.
+    fn usual_limits(&self, node: &Node) -> RateLimits {
+        self.range(node).usual(node.allowance()).less(self.bill.on_steady_lanes())
     }
 
     /// For grants and their overhead together.

@@ -70,6 +70,21 @@ fn a_visitor_sprints_on_savings_and_gets_less_without() {
 }
 
 #[test]
+fn b5470_no_middle_lends_a_sprint_what_it_has_saved_for_a_rush() {
+    World::run(1, async |world| {
+        let cluster = on_plans(&world, STEPS).await;
+        for middle in cluster.house(House::Middle) {
+            middle.restart_with_savings(Levels { repair: 0, links: STEPS / 2 }).await;
+        }
+        sleep(MARK).await;
+        let client = visit(&cluster, Lane::Reader).await;
+        sleep(seconds(10.0)).await;
+        assert_eq!(step(&client), Some(Lane::Sprint));
+        assert!(cluster.house(House::Middle).all(|it| it.metric("fast_start_rate_bytes") == 0.0));
+    });
+}
+
+#[test]
 fn a_rush_of_ten_times_the_steady_rate_walks_on_the_reserve() {
     World::run(2, async |world| {
         let (cluster, report) = with_a_report(&world, STEPS / 2).await;
