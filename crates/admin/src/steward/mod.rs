@@ -29,7 +29,7 @@ use clap::Subcommand;
 pub use folder::{Folder, Settings};
 use shelf_net::identity::{Contact, ServerId};
 
-pub use self::{houses::Houses, passes::write_pass, remote::Remote};
+pub use self::{houses::Houses, passes::write_pass, remote::Remote, shortfalls::Shortfalls};
 
 #[derive(clap::Args)]
 pub struct Args {
