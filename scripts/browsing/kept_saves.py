@@ -128,6 +128,7 @@ def deleting_what_is_kept_ends_its_saves_and_tells_every_tab(desk: Visitor) -> N
     begin(desk, 1.5 * MEBIBYTE)
     with second_tab(desk) as locked:
         locked.shows("#vault-title", "Unlock")
+        desk.await_all_parts()
         with second_tab(desk) as deleting:
             unlock(deleting)
             deleting.shows(NEWEST)

@@ -4,10 +4,14 @@ from __future__ import annotations
 
 from pathlib import Path
 
+from .browser import query
 from .desk import BROWSERS, MEGABYTE, Desk, Suite
 from .film_samples import H264, SECONDS_A_LEVEL, VP8, ffmpeg, repacked, write_film
 from .films import LEVEL, PLAYER, SAMPLES, play, plays_at, sample, seek
 
+# Plays fast, in whichever player there is just now.
+HURRY = f"""((it) => it?.readyState >= 2 && !it.ended &&
+  Object.assign(it, {{muted: true, playbackRate: 3}}).play().catch(() => {{}}))({PLAYER})"""
 PAUSE = "-vf select='not(between(t,3,4.45)+between(t,10,14.95))' -fps_mode passthrough"
 
 
@@ -58,9 +62,7 @@ SAMPLES.update(
 def plays_to_its_end(desk: Desk, name: str, seconds: int) -> None:
     tab = desk.tab
     play(desk, name)
-    plays_at(tab, 0)
-    tab.value(f"{PLAYER}.playbackRate = 3")
-    tab.until(f"{PLAYER}?.ended")
+    tab.until(f"({HURRY}, {PLAYER}?.ended)")
     assert abs(tab.value(f"{PLAYER}.currentTime") - seconds) < 1
     assert abs(tab.value(LEVEL) - seconds / SECONDS_A_LEVEL) < 3
     assert "cannot" not in tab.text("#viewer"), tab.text("#viewer")
@@ -95,8 +97,8 @@ def an_mp3_without_a_summary_ends_at_its_true_length(desk: Desk) -> None:
 
 def known_bug_b5581_one_too_large_to_fetch_whole_stops(desk: Desk) -> None:
     play(desk, "fading-large.webm")
-    desk.tab.value(f"void ({PLAYER}?.play().catch(() => {{}}))")
-    desk.tab.shows("#viewer", "too large to fetch first")
+    notice = f"{query('#viewer')}.innerText"
+    desk.tab.until(f"({HURRY}, {notice}.includes('too large to fetch first'))")
 
 
 FILMS = [
