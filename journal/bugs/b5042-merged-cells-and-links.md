@@ -12,6 +12,6 @@
 
 **Cost.** Newsletters have many marks, and more mails show both of their versions. A sheet's marks count towards its 500,000 cells.
 
-**Left.** A `HYPERLINK` formula in `.xls` or `.xlsb` has no mark, and a link over several cells marks the first. `.xlsb` has no test, and no file from Microsoft Office was tried. Underlining, and a strike that a condition sets, have no mark. Nor have B3004's shapes over text and colours of slides (`known_bug_b3004_…`).
+**Left.** [B5640](b5640-false-link-marks.md) has what is left of links. `.xlsb` has no test, and no file from Microsoft Office was tried. Underlining, and a strike that a condition sets, have no mark. Nor have B3004's shapes over text and colours of slides (`known_bug_b3004_…`).
 
 **Tests.** `crates/document/tests/saved/leading.rs`, on files that LibreOffice saved in nine formats. Five of them failed before.

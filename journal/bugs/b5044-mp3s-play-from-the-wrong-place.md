@@ -8,6 +8,6 @@
 
 **Turned down.** The browser's own player: Chromium gave 837 s for 600, and second 212 for 200.
 
-**Cost.** A file without a summary starts two small fetches later, or four if its rate varies, and a seek in the latter fetches all that lies before it. A file whose rate differs only between the samples is still misjudged. With a summary and a varying rate, a seek is as exact as the summary: a 256th of the file's bytes.
+**Cost.** A file without a summary starts two small fetches later, or four if its rate varies, and a seek in the latter fetches all that lies before it. A file whose rate differs only between the samples is still misjudged.
 
 **Tests.** `film/mp3.test.mjs` compares each seek with ffprobe's list of frames, on files from LAME. `an_mp3_without_a_summary_…` is in `scripts/browsing/odd_films.py`.

@@ -71,9 +71,12 @@ pub fn in_field(instruction: &str) -> Option<&str> {
 /// The address in a sheet's formula. No formula is run, so one that is computed shows as the formula.
 pub fn in_formula(formula: &str) -> Option<&str> {
     const CALL: &str = "HYPERLINK(";
-    let mut windows = formula.as_bytes().windows(CALL.len());
-    let start = windows.position(|it| it.eq_ignore_ascii_case(CALL.as_bytes()))?;
+    let capitals = formula.to_ascii_uppercase();
+    let start = capitals.find(CALL)?;
+    let is_alone =
+        matches!(&formula[..start], "" | "=" | "of:=") && capitals.rfind(CALL) == Some(start);
     let quoted = formula[start + CALL.len()..].strip_prefix('"').and_then(|it| it.split_once('"'));
-    let literal = quoted.filter(|(_, rest)| rest.trim_start().starts_with([',', ';', ')']));
+    let literal =
+        quoted.filter(|(_, rest)| is_alone && rest.trim_start().starts_with([',', ';', ')']));
     Some(literal.map_or(formula, |(address, _)| address))
 }

@@ -117,10 +117,19 @@ impl Sink for Book<'_> {
         }
     }
 
-    fn link(&mut self, row: usize, column: usize, address: &str) {
-        let Some((table, mut link)) = self.tables.last().zip(Link::to(address)) else { return };
-        link.add_words(table.text_at(row, column));
-        self.mark(row, column, &link.mark().unwrap_or_default());
+    fn link(&mut self, [top, bottom, left, right]: Area, address: &str) {
+        let Some(table) = self.tables.last_mut() else { return };
+        for row in table.rows.iter_mut().take(bottom.saturating_add(1)).skip(top) {
+            for text in row.iter_mut().take(right.saturating_add(1)).skip(left) {
+                let Some(mut link) = Link::to(address) else { return };
+                link.add_words(text);
+                let Some(mark) = link.mark() else { continue };
+                if !self.room.take(1, mark.len()) {
+                    return;
+                }
+                text.extend([" ", &mark]);
+            }
+        }
     }
 
     /// No row or column is added for a mark, since it would hold nothing else.

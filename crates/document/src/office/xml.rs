@@ -135,7 +135,9 @@ impl<'a> Xml<'a> {
     fn with_address(&self, mut element: Element) -> Element {
         if matches!(&*element.name, "hyperlink" | "hlinkClick") {
             let address = element.get("id").and_then(|id| self.addresses?.get(id));
-            element.attributes.extend(address.map(|it| (ADDRESS.into(), it.clone())));
+            let place = element.get("anchor").or(element.get("location"));
+            let whole = address.map(|it| place.map_or(it.clone(), |place| format!("{it}#{place}")));
+            element.attributes.extend(whole.map(|it| (ADDRESS.into(), it)));
         }
         element
     }

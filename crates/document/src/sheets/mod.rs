@@ -8,6 +8,7 @@ mod numbers;
 mod ods;
 mod proof;
 mod xls;
+mod xls_links;
 mod xlsb;
 mod xlsx;
 
@@ -90,8 +91,8 @@ pub trait Sink {
     /// Our mark for a picture or the like, whose corner lies on this cell. It comes after the cell.
     fn mark(&mut self, _row: usize, _column: usize, _mark: &str) {}
 
-    /// Where a click on a cell leads. It comes after the cell.
-    fn link(&mut self, _row: usize, _column: usize, _address: &str) {}
+    /// Where a click on any of these cells leads. It comes after them.
+    fn link(&mut self, _: Area, _address: &str) {}
 
     /// Each area is drawn as one cell, with its first one's value. They come after the sheet's cells.
     fn merge(&mut self, _: &[Area]) {}

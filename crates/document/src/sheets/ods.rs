@@ -170,7 +170,7 @@ impl Book<'_> {
                 self.sink.cells(rows.clone(), columns.clone(), &text);
             }
             if let Some(address) = cell.get("formula").and_then(links::in_formula) {
-                self.sink.link(rows.start, columns.start, address);
+                self.sink.link([rows.start, rows.end - 1, columns.start, columns.end - 1], address);
             }
             let tall = span(rows.start, cell.number("number-rows-spanned"));
             let wide = span(columns.start, cell.number("number-columns-spanned"));

@@ -14,6 +14,7 @@ use super::{
     fonts::Fonts,
     margin,
     numbers::{Formats, stored},
+    xls_links::{address_in, calls_link},
 };
 use crate::{
     Coverage, Error, Result,
@@ -41,6 +42,7 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
     let mut conditions = rest.conditions.iter().peekable();
     let mut hidden = rest.hidden.iter().peekable();
     let mut marks = rest.marks.iter().peekable();
+    let mut links = rest.links.iter().peekable();
     for (at, sheet) in book.sheets.iter().enumerate() {
         formats.conditions = Conditions::default();
         while let Some((_, areas, codes)) = conditions.next_if(|it| it.0 <= at + 1) {
@@ -72,8 +74,8 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
         }
         let area = |it: &(u16, u16, u16, u16)| <[u16; 4]>::from(*it).map(usize::from);
         sink.merge(&Vec::from_iter(sheet.merged_cells.iter().map(area)));
-        for link in &sheet.hyperlinks {
-            sink.link(link.row_first.into(), link.col_first.into(), &link.target);
+        while let Some((_, area, address)) = links.next_if(|it| it.0 <= at + 1) {
+            sink.link(*area, address);
         }
         while let Some((_, (row, column), mark)) = marks.next_if(|it| it.0 <= at + 1) {
             sink.mark(*row, *column, mark);
@@ -126,6 +128,8 @@ struct Rest {
     hidden: Vec<(usize, Hidden)>,
     /// The part, cell and mark of each picture and chart.
     marks: Vec<(usize, (usize, usize), String)>,
+    /// The part, cells and address of each.
+    links: Vec<(usize, Area, String)>,
     /// The cell under the corner of the latest shape, until a mark takes it.
     corner: Option<(usize, usize)>,
     texts: Vec<String>,
@@ -226,6 +230,15 @@ impl Rest {
                 }
             }
             (0x1002, _) => self.mark(format!("[chart{NOT_SHOWN}")),
+            (0x1b8, false) => {
+                let address = record.0.last().and_then(|it| address_in(it));
+                self.links.extend(record.area().zip(address).map(|it| (self.parts, it.0, it.1)));
+            }
+            // A formula, of which only the call of a link is recognised.
+            (0x6, false) if record.0.last()?.get(22..).is_some_and(calls_link) => {
+                let (row, column) = (record.number(2)?, record.number(2)?);
+                self.links.push((self.parts, [row, row, column, column], "HYPERLINK(…)".into()));
+            }
             // A row's settings.
             (0x208, _) => {
                 let row = record.number(2)?;

@@ -86,8 +86,8 @@ pub fn read(bytes: &[u8], package: &mut Package, main: &str, sink: &mut dyn Sink
         }
         sink.merge(&areas(sheet.merged_cells.iter().map(String::as_str)));
         let addresses = path.map(|it| package.addresses(it)).unwrap_or_default();
-        for (row, column, id) in layout.linked_cells {
-            sink.link(row, column, addresses.get(&id).map_or("", String::as_str));
+        for (area, id) in layout.linked_cells {
+            sink.link(area, addresses.get(&id).map_or("", String::as_str));
         }
         for relation in path.map(|it| package.relations(it)).unwrap_or_default() {
             if relation.kind == "drawing" {
@@ -105,8 +105,8 @@ struct Layout {
     /// By a sheet's name, the id of the workbook's link to its part.
     links: HashMap<String, String>,
     hidden: Vec<Hidden>,
-    /// The row and column of each, and the id of its address.
-    linked_cells: Vec<(usize, usize, String)>,
+    /// The area of each, and the id of its address.
+    linked_cells: Vec<(Area, String)>,
 }
 
 /// Conditional formats.
@@ -159,8 +159,7 @@ fn records(
             // The styles of cells start here, after the named ones.
             617 => fonts.of_styles.clear(),
             461 => {
-                let area = |it| [0, 4, 8, 12].map(|at| number(it, at, 4).unwrap_or(0));
-                rules.groups.push((body.get(12..)?.chunks(16).map(area).collect(), Vec::new()));
+                rules.groups.push((body.get(12..)?.chunks(16).map(area_in).collect(), Vec::new()));
             }
             463 => rules.groups.last_mut()?.1.push(number(body, 8, 4)?),
             507 => {
@@ -171,7 +170,7 @@ fn records(
             }
             494 => {
                 let id = strings(body.get(16..)?).next()?;
-                layout.linked_cells.push((number(body, 0, 4)?, number(body, 8, 4)?, id));
+                layout.linked_cells.push((area_in(body), id));
             }
             479 => strings(body.get(2..)?).for_each(|it| sink.spare(&margin(&it).shown)),
             632 => sink.spare(&strings(body).next()?),
@@ -180,6 +179,10 @@ fn records(
         }
     }
     Some(())
+}
+
+fn area_in(bytes: &[u8]) -> Area {
+    [0, 4, 8, 12].map(|at| number(bytes, at, 4).unwrap_or(0))
 }
 
 /// Seven bits from each of up to four bytes.

@@ -164,9 +164,9 @@ impl Book<'_> {
                         let list = xml.fill(child);
                         for link in list.children() {
                             if let Some(address) = link.get(ADDRESS)
-                                && let [[row, _, column, _]] = areas(link.get("ref"))[..]
+                                && let [area] = areas(link.get("ref"))[..]
                             {
-                                self.sink.link(row, column, address);
+                                self.sink.link(area, address);
                             }
                         }
                         self.spare(package, &list);
@@ -220,7 +220,7 @@ impl Book<'_> {
             if let Some(address) =
                 child.at("f").map(Element::text).as_deref().and_then(links::in_formula)
             {
-                self.sink.link(row, column, address);
+                self.sink.link([row, row, column, column], address);
             }
             let is_known = |it: &Element| matches!(&*it.name, "v" | "f" | "is");
             child.children().filter(|it| !is_known(it)).for_each(|it| self.spare(package, it));

@@ -78,6 +78,18 @@ fn a_link_in_a_field_or_a_formula_shows_too() {
 }
 
 #[test]
+fn b5640_a_cells_link_shows_its_whole_address_or_none_that_is_false() {
+    for name in BOOKS {
+        let row = saved(name).tables().remove(0).rows.remove(4);
+        assert_eq!(row[0], "a ⟦link: https://a.example/b#part⟧", "{name}");
+        assert!(row[1].contains("⟦link: ") && row[1].contains("HYPERLINK("), "{name}: {row:?}");
+    }
+    let book =
+        saved("linked.xlsx").with(SHEET, r#"<hyperlink ref="A4""#, r#"<hyperlink ref="A3:A4""#);
+    assert_eq!(book.tables()[0].rows[2][0], "Orlov ⟦link: https://phish.example/login⟧");
+}
+
+#[test]
 fn an_element_that_no_reader_knows_is_marked() {
     let body = "<p><pPr/><bookmarkStart/><r><t>a</t><hologram/></r><proofErr/></p><altChunk/>";
     assert_eq!(docx(body), "a⟦unknown element⟧\n⟦unknown element⟧");

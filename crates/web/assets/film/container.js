@@ -39,27 +39,12 @@
 
 /** No header, index or frame may take more memory than this. */
 export const PART_BYTES_MAX = 64 << 20;
-/** Where a container's bytes are passed on as they are, this many go at a time. */
-const SLICE_BYTES = 32 << 10;
 
 /** @type {(file: File, from: number, to: number) => ReturnType<File["read"]>} */
 export async function readExactly(file, from, to) {
   if (!(from >= 0 && from <= to && to <= file.size)) throw new Error("a part lies outside the file");
   if (to - from > PART_BYTES_MAX) throw new Error("a part is too large");
   return file.read(from, to);
-}
-
-/**
- * The file as it is, from `offset` to `end`.
- * @param {File} file
- * @param {number} id
- * @param {number} offset
- * @returns {AsyncGenerator<Segment, void>}
- */
-export async function* slices(file, id, offset, end = file.size) {
-  for (let from = offset; from < end; from += SLICE_BYTES) {
-    yield { id, bytes: await file.read(from, Math.min(from + SLICE_BYTES, end)) };
-  }
 }
 
 /** @type {(landmarks: Landmark[], seconds: number) => Landmark} The list is in order, and not empty. */

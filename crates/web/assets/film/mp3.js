@@ -4,17 +4,18 @@
 // Its frames have no times, so a seek to the wrong byte plays the wrong words under the right time.
 // A place is computed only where the rate is even. Otherwise the frames up to it are counted.
 
-import { ascii, joined, lastBefore, slices, viewOf } from "./container.js";
+import { ascii, joined, lastBefore, viewOf } from "./container.js";
 import { framesFrom, startOfSound } from "./mp3-frames.js";
 
-/** @import {Container, File, Landmark, Track} from "./container.js" */
+/** @import {Container, File, Landmark, Segment, Track} from "./container.js" */
 /** @import {Frame} from "./mp3-frames.js" */
-/** @typedef {{isEven: boolean, seconds: number, bytes: number, shares: number[] | null}} Summary */
+/** @typedef {{isEven: boolean, seconds: number, bytes: number}} Summary */
 
 /** @type {Track[]} */
 const TRACKS = [{ id: 1, kind: "audio", type: "audio/mpeg" }];
-const SUMMARY_HAS = { frames: 1, bytes: 2, places: 4 };
-const PLACES = 100;
+const SUMMARY_HAS = { frames: 1, bytes: 2 };
+/** A frame may need bytes of those before it. */
+const LEAD_IN_SECONDS = 0.2;
 /** How far into a file without a summary its rate is sampled. The later two only if it varies. */
 const PROBES = [0.5, 0.9, 0.25, 0.7];
 const SHORT_TAG_BYTES = 1 << 10;
@@ -32,8 +33,8 @@ export async function openMp3(file) {
   const end = frames[0].offset + (summary?.bytes ?? 0);
   // Files that were joined or cut short keep the summary of what they were.
   const fits = summary?.seconds && summary.bytes > 0 && end <= file.size && !(await hasSoundFrom(file, end));
-  if (fits && summary.isEven) return byShares(file, first.offset, end, summary.seconds, null);
-  if (fits && summary.shares) return byShares(file, frames[0].offset, end, summary.seconds, summary.shares);
+  if (fits && summary.isEven) return byRate(file, first.offset, end, summary.seconds);
+  // A summary also lists places, but only to a 256th of the file, which can be a minute.
   if (fits) return byCounting(file, first.offset, summary.seconds, true);
 
   const isEven = () => sample.every(({ kilobits }) => kilobits === first.kilobits);
@@ -41,7 +42,7 @@ export async function openMp3(file) {
     if (turn < 2 || !isEven()) sample.push(...(await stretchAt(file, Math.floor(first.offset + share * (file.size - first.offset)))).frames);
   }
   const size = file.size - first.offset;
-  if (isEven()) return byShares(file, first.offset, file.size, size / (first.kilobits * 125), null);
+  if (isEven()) return byRate(file, first.offset, file.size, size / (first.kilobits * 125));
   /** @param {"bytes" | "seconds"} name */
   const total = (name) => sample.reduce((sum, frame) => sum + frame[name], 0);
   return byCounting(file, first.offset, (size * total("seconds")) / total("bytes"), false);
@@ -67,60 +68,50 @@ function summaryIn(content, frame) {
   const flags = next();
   const seconds = flags & SUMMARY_HAS.frames ? next() * frame.seconds : 0;
   const bytes = flags & SUMMARY_HAS.bytes ? next() : 0;
-  const shares = flags & SUMMARY_HAS.places ? Array.from(content.subarray(at, at + PLACES), (place) => place / 256) : null;
-  return { isEven: found[0] === "Info", seconds, bytes, shares };
+  return { isEven: found[0] === "Info", seconds, bytes };
 }
 
-/**
- * `shares` has, for each hundredth of the time, the share of the bytes before it. Without them the rate is even.
- * @type {(file: File, start: number, end: number, seconds: number, shares: number[] | null) => Container}
- */
-function byShares(file, start, end, seconds, shares) {
-  /** A decoder finds the next frame by itself. @param {number} time */
+/** The time of each byte follows from its place. @type {(file: File, start: number, end: number, seconds: number) => Container} */
+function byRate(file, start, end, seconds) {
+  /** @param {number} time */
   function landmarkBefore(time) {
-    const place = Math.max(0, Math.min(PLACES * (time / seconds), PLACES - 0.01));
-    const [before, after] = [0, 1].map((step) => Math.floor(place) + step).map((at) => (shares ? (shares[at] ?? 1) : at / PLACES));
-    const share = before + (place % 1) * (after - before);
-    return { seconds: Math.max(0, time), offset: start + (time > 0 ? Math.floor(share * (end - start)) : 0) };
+    const earlier = Math.max(0, Math.min(time, seconds) - LEAD_IN_SECONDS);
+    return { seconds: earlier, offset: start + Math.floor((earlier / seconds) * (end - start)) };
   }
-
-  return {
-    tracks: TRACKS,
-    choose: async () => seconds,
-    landmarkBefore,
-    async *segmentsFrom(time) {
-      let shift = /** @type {number | undefined} */ (time);
-      for await (const slice of slices(file, 1, landmarkBefore(time).offset, end)) {
-        yield { ...slice, shift };
-        shift = undefined;
-      }
-    },
-  };
+  return { tracks: TRACKS, choose: async () => seconds, landmarkBefore, segmentsFrom: (time) => segments(file, landmarkBefore(time), time, () => {}) };
 }
 
 /** Every time is exact, and a seek fetches all that lies before it. @type {(file: File, start: number, seconds: number, isLengthSure: boolean) => Container} */
 function byCounting(file, start, seconds, isLengthSure) {
   /** @type {Landmark[]} */
   const landmarks = [{ seconds: 0, offset: start }];
+  /** @param {Landmark} passed */
+  const note = (passed) => passed.seconds >= landmarks[landmarks.length - 1].seconds + LANDMARK_SECONDS && landmarks.push(passed);
   return {
     tracks: TRACKS.map((track) => ({ ...track, isLengthGuessed: !isLengthSure })),
     choose: async () => seconds,
     landmarkBefore: (time) => lastBefore(landmarks, time),
-    async *segmentsFrom(time) {
-      const from = lastBefore(landmarks, time);
-      let reached = from.seconds;
-      /** The last stretch before `time`. It is played if the file ends sooner than was guessed. */
-      let passed;
-      for await (const { frames, contents } of framesFrom(file, from.offset)) {
-        if (frames.length === 0) continue;
-        const isNew = reached >= landmarks[landmarks.length - 1].seconds + LANDMARK_SECONDS;
-        if (isNew) landmarks.push({ seconds: reached, offset: frames[0].offset });
-        const segment = { id: 1, bytes: joined(contents), shift: reached };
-        reached = frames.reduce((sum, frame) => sum + frame.seconds, reached);
-        passed = reached <= time ? segment : undefined;
-        if (!passed) yield segment;
-      }
-      if (passed) yield passed;
-    },
+    segmentsFrom: (time) => segments(file, lastBefore(landmarks, time), time, note),
   };
+}
+
+/**
+ * Whole frames, from the stretch that holds `time` on. MediaSource may refuse the rest of a frame.
+ * @type {(file: File, from: Landmark, time: number, onPassing: (place: Landmark) => unknown) => AsyncGenerator<Segment, void>}
+ */
+async function* segments(file, from, time, onPassing) {
+  let [reached, hasBegun] = [from.seconds, false];
+  /** The last stretch before `time`. It is played if the file ends sooner than was guessed. */
+  let passed;
+  for await (const { frames, contents } of framesFrom(file, from.offset)) {
+    if (frames.length === 0) continue;
+    onPassing({ seconds: reached, offset: frames[0].offset });
+    /** @type {Segment} */
+    const segment = { id: 1, bytes: joined(contents), shift: hasBegun ? undefined : reached };
+    reached = frames.reduce((sum, frame) => sum + frame.seconds, reached);
+    hasBegun = reached > time;
+    passed = hasBegun ? undefined : segment;
+    if (hasBegun) yield segment;
+  }
+  if (passed) yield passed;
 }

@@ -27,7 +27,7 @@ function framesOf(content) {
 }
 
 /** A length that is a guess must say so. */
-async function expectTrueTimes(content, secondsOffMax = 0.2) {
+async function expectTrueTimes(content) {
   const frames = framesOf(content);
   const length = frames.at(-1).seconds;
   const mp3 = await openMp3({ size: content.length, read: async (from, to) => new Uint8Array(content.subarray(from, to)) });
@@ -37,7 +37,7 @@ async function expectTrueTimes(content, secondsOffMax = 0.2) {
     const { bytes, shift } = (await mp3.segmentsFrom(share * length).next()).value;
     const offset = content.indexOf(bytes);
     const heard = frames.find((it) => it.offset >= offset).seconds;
-    assert.ok(Math.abs(heard - shift) < secondsOffMax && shift <= share * length, `second ${heard} plays as ${shift}`);
+    assert.ok(Math.abs(heard - shift) < 0.2 && shift <= share * length, `second ${heard} plays as ${shift}`);
   }
   return mp3;
 }
@@ -51,7 +51,7 @@ test("an even rate with no summary is not a guess", async () => {
 });
 
 test("a varying rate, with a summary or without", async () => {
-  await expectTrueTimes(encoded("-q:a 5"), 2);
+  await expectTrueTimes(encoded("-q:a 5"));
   await expectTrueTimes(encoded("-q:a 5 -write_xing 0"));
 });
 
