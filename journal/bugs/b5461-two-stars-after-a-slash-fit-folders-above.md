@@ -8,6 +8,6 @@
 
 We first meant to let `**` stop at a slash wherever a spelling begins above the source. That would have published what `leak/a/**.txt` names, which was B5321.
 
-**Cost.** `--exclude '**/drafts/**'` no longer leaves out all of a source that lies somewhere under `drafts`.
+That went too far for `--exclude`, which [B5639](b5639-a-folder-above-no-longer-excluded.md) put right.
 
 **Tests.** `excludes::tests::b5461_…`. The first fails without the fix.

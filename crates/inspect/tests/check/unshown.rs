@@ -172,6 +172,7 @@ fn b5032_a_picture_that_no_page_shows_is_found() {
             ("never drawn", page(LINE, "", &bare_scan(None))),
             ("black box", scanned(&format!("{BOX} f"), "", None)),
             ("labelled box", scanned(&format!("1 g {BOX} f {LABEL}"), "", None)),
+            ("snug bar, B5642", scanned("131 701 17 8 re f", "", None)),
             ("pen", scanned(PEN, "", None)),
             ("redaction", scanned("", &format!("<</Subtype/Redact{FRAME}>>"), None)),
             ("cropped", cropped),

@@ -15,7 +15,7 @@ use super::SourceError;
 /// A pattern may fit an entry's name, its path inside the folder, that path after the folder's own
 /// name, its whole path, or any path that leads to it from the current folder. `*` stops at a slash,
 /// and `**` does not. `?` and a class fit one letter, with its accents.
-/// A folder above the source counts only where the pattern leads through it: see [`leads_inside`].
+/// A folder above the source counts only where the pattern leads through it: see `leads_inside`.
 #[derive(Clone, Default)]
 pub struct Excludes {
     patterns: Vec<String>,
@@ -49,6 +49,15 @@ impl Excludes {
 
     /// The patterns that fit `path`, in the folder `root`.
     pub(super) fn fitting(&self, root: &Path, path: &Path) -> Vec<&str> {
+        self.fitting_in(root, path, Doubt::Fits)
+    }
+
+    /// Whether a pattern surely means `path`. It is for patterns that permit something.
+    pub(super) fn surely_fits(&self, root: &Path, path: &Path) -> bool {
+        !self.fitting_in(root, path, Doubt::DoesNotFit).is_empty()
+    }
+
+    fn fitting_in(&self, root: &Path, path: &Path, doubt: Doubt) -> Vec<&str> {
         if self.patterns.is_empty() {
             return Vec::new();
         }
@@ -59,12 +68,12 @@ impl Excludes {
         let from_top = inside.map(|it| Path::new("/").join(it));
         let spellings =
             [after(path.parent()), inside, from_top.as_deref(), after(root.parent()), Some(path)];
-        let fits = |spelling: &Path| self.fits(&spelling.to_string_lossy(), depth);
+        let fits = |spelling: &Path| self.fits(&spelling.to_string_lossy(), depth, doubt);
         let mut fitting = Vec::from_iter(spellings.into_iter().flatten().flat_map(fits));
         for (start, folder) in self.starts() {
             if let Ok(rest) = path.strip_prefix(folder) {
                 let as_typed = format!("{start}{}", rest.to_string_lossy());
-                let fits = self.fits(&as_typed, depth).into_iter();
+                let fits = self.fits(&as_typed, depth, doubt).into_iter();
                 fitting.extend(fits.filter(|it| it.starts_with(start)));
             }
         }
@@ -72,13 +81,13 @@ impl Excludes {
     }
 
     /// The last `depth` names of `spelling` lie inside the source.
-    fn fits(&self, spelling: &str, depth: usize) -> Vec<&str> {
+    fn fits(&self, spelling: &str, depth: usize, doubt: Doubt) -> Vec<&str> {
         let spelling: String = spelling.nfc().collect();
         let literal = self.patterns().position(|it| as_name(it) == spelling);
         let spelling = spelling.replace(MAIN_SEPARATOR, "/");
         let edge = spelling.rmatch_indices('/').nth(depth - 1).map(|(at, _)| at);
         let is_meant = |number: &usize| {
-            edge.is_none_or(|edge| leads_inside(&self.each_glob[*number], &spelling, edge))
+            edge.is_none_or(|edge| leads_inside(&self.each_glob[*number], &spelling, edge, doubt))
         };
         let globs = self.globs.matches(&spelling).into_iter().filter(is_meant);
         globs.chain(literal).map(|number| &self.patterns[number][..]).collect()
@@ -126,11 +135,18 @@ impl Excludes {
     }
 }
 
+/// What to make of `**/cases/**/names.txt` if `cases` is above the source. Each use takes its safe side.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    Fits,
+    DoesNotFit,
+}
+
 /// Whether `glob` fits `path` as a way into the source, which begins after the slash at `edge`.
 ///
-/// `/home/**.txt` and `**/leak/**.txt` are such ways. `**/draft**`, `**/drafts/**` and `draft**`
+/// `/home/**.txt` and `**/leak/**.txt` are such ways. `**/draft**` and `draft**`
 /// only look for a name. Finding it above the source would make them fit every entry.
-fn leads_inside(glob: &Regex, path: &str, edge: usize) -> bool {
+fn leads_inside(glob: &Regex, path: &str, edge: usize, doubt: Doubt) -> bool {
     let Some(found) = glob.captures(path) else { return false };
     let mut double_stars = found.iter().skip(1).flatten().enumerate();
     match double_stars.find(|(_, stars)| stars.range().contains(&edge)) {
@@ -138,7 +154,7 @@ fn leads_inside(glob: &Regex, path: &str, edge: usize) -> bool {
         None => true,
         // What comes before them is nothing, or a path.
         Some((0, stars)) => stars.start() == 0 || path[..stars.start()].contains('/'),
-        Some(_) => false,
+        Some((_, stars)) => doubt == Doubt::Fits && path[..stars.start()].ends_with('/'),
     }
 }
 
@@ -254,12 +270,23 @@ mod tests {
     #[test]
     fn b5461_a_name_that_is_looked_for_is_not_found_above_the_source() {
         let by_name = ["**/hom**", "/**/hom**", "**/lea**", "**/hom**.txt", "{lea**,x/y}", "lea**"];
-        for pattern in by_name.into_iter().chain(["**/home/**", "/**/home/**/*.txt"]) {
+        for pattern in by_name {
             assert!(!fits(pattern, "b.txt") && !fits(pattern, "a/b.txt"), "{pattern}");
         }
         assert!(fits("**/hom**", "a/homes/b.txt") && fits("**/home/**", "home/b.txt"));
         let (excludes, file) = (Excludes::new(&["**/hom**".into()]).unwrap(), "/home/b".as_ref());
         assert!(excludes.fitting(file, file).is_empty());
+    }
+
+    #[test]
+    fn b5639_a_whole_folder_above_the_source_excludes_but_does_not_permit() {
+        let root = Path::new("/home/leak");
+        for pattern in ["**/home/**", "/**/home/**/*.txt", "{x,**/home/**/b.txt}"] {
+            let excludes = Excludes::new(&[pattern.into()]).unwrap();
+            for path in ["b.txt", "a/b.txt"] {
+                assert!(fits(pattern, path) && !excludes.surely_fits(root, &root.join(path)));
+            }
+        }
     }
 
     #[test]

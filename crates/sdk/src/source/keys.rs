@@ -45,7 +45,7 @@ impl Source {
         // A single file's path may be given as it was typed, which its last name is enough for.
         let names_it =
             |it| self.folder().is_none() && Path::new(it).file_name() == path.file_name();
-        self.may_hold_keys.fitting(&self.path, path).is_empty()
+        !self.may_hold_keys.surely_fits(&self.path, path)
             && !self.may_hold_keys.patterns().any(names_it)
     }
 

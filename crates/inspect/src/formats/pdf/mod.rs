@@ -104,6 +104,7 @@ struct Document {
     text_streams: BTreeSet<u64>,
     /// The pictures of every revision.
     pictures: Vec<covered::Stored>,
+    is_encrypted: bool,
     /// For each end marker that is not the last, how many bytes follow it.
     earlier_ends: Vec<u64>,
     /// The objects that trailers name as the document's information.
@@ -192,9 +193,11 @@ impl Document {
         for object in self.text_streams.iter().filter(|object| !pages.streams.contains(object)) {
             scan.unread(&format!("object {object} > text"), UnknownFormat);
         }
+        // Their stored bytes are not those that the pages draw.
+        let pictures = if self.is_encrypted { &[] } else { &self.pictures[..] };
         // This takes longest, so it comes last.
         match open(input, input.len())? {
-            Some(pdf) => covered::scan(&pdf, pages.left_over, &self.pictures, scan),
+            Some(pdf) => covered::scan(&pdf, pages.left_over, pictures, scan),
             None if !pages.streams.is_empty() => scan.unread("", Reason::NotDrawn),
             None => {}
         }
@@ -277,6 +280,7 @@ impl Document {
         for (key, value) in &tokens::entries(dict)? {
             let kind = match (&key[..], value) {
                 (b"Encrypt", _) => {
+                    self.is_encrypted = true;
                     scan.unread("", Encrypted);
                     None
                 }

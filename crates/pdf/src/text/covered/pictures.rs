@@ -21,6 +21,8 @@ use crate::colour::{Colour, distance, is_dark};
 
 /// In points. A bar over one line of text hides a whole row of them.
 const TILE_SIDE: f64 = 5.0;
+/// In points. The edge of pixels that were painted out may lie so far inside their bar.
+const BAR_MARGIN: f64 = 0.75;
 /// Each way. A larger picture has larger tiles.
 const TILES_MAX: f64 = 250.0;
 /// A tile is sampled at so many points each way.
@@ -162,7 +164,29 @@ fn covers(
             *cover = (*cover).max(if is_solid { Cover::Solid } else { Cover::Maybe });
         }
     }
+    for solid in later.iter().flat_map(|patch| &patch.solids) {
+        let fitted = fitted_tiles(solid.intersect(area));
+        *pairs_left = pairs_left.checked_sub(fitted.len() * (GRID * GRID) as usize)?;
+        tiles.extend(fitted.into_iter().map(|tile| (tile, Cover::Solid)));
+    }
     Some(tiles)
+}
+
+/// Two rows of tiles inside a bar that may be too snug to hold whole ones of the picture's own.
+fn fitted_tiles(bar: Rect) -> Vec<Rect> {
+    if !(TILE_SIDE..3.0 * TILE_SIDE).contains(&bar.size().min_side()) {
+        return Vec::new();
+    }
+    let inside = bar.inset(-BAR_MARGIN);
+    let side = inside.size().min_side() / 2.0;
+    let count = |length: f64| (length / side).round().min(TILES_MAX) as u32;
+    let (columns, rows) = (count(inside.width()), count(inside.height()));
+    let size = (inside.width() / f64::from(columns), inside.height() / f64::from(rows));
+    let tile = |at: u32| {
+        let [x, y] = [f64::from(at % columns) * size.0, f64::from(at / columns) * size.1];
+        Rect::from_origin_size((inside.x0 + x, inside.y0 + y), size)
+    };
+    (0..columns * rows).map(tile).collect()
 }
 
 impl Suspect<'_> {
