@@ -28,3 +28,5 @@ That is `bench --mode rush --servers 12 --bandwidth 125MB --visitors 250 --repor
 **Still open.** The three highest steps share one tick, and [a link's cost is mostly its ticks](../relay-cpu.md), so stepping down frees little. Ushers, middles and couriers still lend circuits by bandwidth alone.
 
 **Test.** `visits::starved::b790_…`, for the guard's lending.
+
+**On an uneven fleet** it is [the first thing that fails fetches](../pushing-a-rush.md). With 60 servers on two cores, guards kept 200 visits' links while nearly all circuits behind them had gone, so they freed too little for handshakes to end in time.
