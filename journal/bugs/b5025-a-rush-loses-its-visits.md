@@ -9,6 +9,6 @@
 
 **Fix.** A client's later choices follow what servers can add out of savings (`rush::weight`). A guard lets a rush walk on its part of the later houses' ports. [The journal](../a-rush-on-savings.md) has the limit, the options and the figures: 22% now lose their visit, where 94% did.
 
-**Cost.** Where servers on plans have saved nothing, a rush fares a little worse than before. A fleet with no plans draws and lends as it did.
+**Cost.** Where servers on plans have saved nothing, a rush fares a little worse than before. Servers now carry three times as much in a rush, which [slows steady readers and can fail publishes](../pushing-a-rush.md). A fleet with no plans draws and lends as it did.
 
 **Tests.** `visits::plans::b5025_…` with real clients, `paths::tests::b5025_…`, and `b5025_…` in `fleet_month`.
