@@ -95,7 +95,7 @@ The PDFs are a seeded draw from Debian's manuals, py-pdf's samples, and those of
 | 183 PDFs | 35 | 44 | 0 | 0 |
 | 230 office files | 0 | 11 | 0 | 34 |
 | 48 of those, exported by LibreOffice | 12 | 16 | 0 | 0 |
-| x-ray's 27 court filings, some badly redacted | 8 | 9 | 0 | 0 |
+| x-ray's 27 court filings, some badly redacted | 8 | 10 | 0 | 0 |
 
 Most of the 35 are lines of code that run off the paper.
 

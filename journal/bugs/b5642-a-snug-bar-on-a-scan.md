@@ -6,6 +6,6 @@
 
 **Fix.** A low bar gets two rows of tiles of its own. Pictures are not matched by their bytes in a file that is found to be encrypted, which is partly checked in any case.
 
-**Cost.** One of x-ray's properly redacted filings raises the warning again, with a margin of 0.75 or of 1.25 points. The trials of false alarms were not run anew.
+**Cost.** One of x-ray's properly redacted filings raises the warning again, with a margin of 0.75 or of 1.25 points. No more of the 183 ordinary PDFs do.
 
 **Test.** The snug bar in `unshown::b5032_a_picture_that_no_page_shows_is_found`. B5643 has none.
