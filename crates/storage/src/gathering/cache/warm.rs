@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use shelf_format::BLOCK_BYTES;
 use shelf_net::{
     host::Pool,
     identity::{Contact, ServerId},
@@ -31,8 +32,9 @@ const HOLDERS_PER_CIRCUIT: f64 = 8.0;
 const MEMORY: Duration = Duration::from_secs(3600);
 /// So few cost next to nothing, and spare a fleet of under 100 servers every handshake.
 const HOLDERS_MIN: usize = 64;
-/// The bytes a second that a courier needs for each holder, so that pings take under 2% of them.
-const BANDWIDTH_PER_HOLDER: u64 = 100;
+/// What a courier's bandwidth must carry for each holder that it adds: ten times the handshake and
+/// the padding. The pings of a set that grows no faster take under 2% of it.
+const BYTES_PER_HOLDER: f64 = 10.0 * (BLOCK_BYTES + 4096) as f64;
 /// So many holders join or rejoin the set in turn, connected or not. If the connections that reads
 /// have opened joined it sooner, reply times would show which those are (R10).
 const DIALS_PER_ROUND: usize = 64;
@@ -45,8 +47,8 @@ pub async fn keep_warm(node: Arc<Node>) {
     let mut were_warm = BTreeSet::new();
     loop {
         if node.house() == Some(House::Courier) {
-            earned.add_round(node.circuits.get());
-            let holders = first_holders(&node, earned.holders(node.limits.bandwidth));
+            earned.add_round(node.circuits.get(), node.limits.bandwidth);
+            let holders = first_holders(&node, earned.holders());
             let (warm, cold): (Vec<_>, _) =
                 holders.into_iter().partition(|it| node.peers.is_warm(&it.id));
             let due = dials.next_round(cold);
@@ -76,15 +78,17 @@ fn open_window(node: &Node, holder: Contact) {
 struct Earned(f64);
 
 impl Earned {
-    fn add_round(&mut self, circuits: i64) {
+    fn add_round(&mut self, circuits: i64, bandwidth: Option<u64>) {
+        let affordable = |rate| rate as f64 * ROUND.as_secs_f64() / BYTES_PER_HOLDER;
+        let added = circuits as f64 * HOLDERS_PER_CIRCUIT;
+        let added = added.min(bandwidth.map_or(f64::INFINITY, affordable));
         let left = self.0 * (1.0 - ROUND.div_duration_f64(MEMORY));
         // The margin keeps a full set whole from one circuit to the next.
-        self.0 = (left + circuits as f64 * HOLDERS_PER_CIRCUIT).min(2.0 * CONNECTIONS_MAX as f64);
+        self.0 = (left + added).min(2.0 * CONNECTIONS_MAX as f64);
     }
 
-    fn holders(&self, bandwidth: Option<u64>) -> usize {
-        let affordable = bandwidth.map_or(usize::MAX, |it| (it / BANDWIDTH_PER_HOLDER) as usize);
-        (self.0 as usize).min(affordable).clamp(HOLDERS_MIN, CONNECTIONS_MAX)
+    fn holders(&self) -> usize {
+        (self.0 as usize).clamp(HOLDERS_MIN, CONNECTIONS_MAX)
     }
 }
 
@@ -165,14 +169,22 @@ mod tests {
     fn one_circuit_earns_every_holder_within_minutes_and_keeps_them_through_a_lull() {
         let mut earned = Earned::default();
         let mut after = |minutes, circuits| {
-            (0..minutes * 30).for_each(|_| earned.add_round(circuits));
-            [None, Some(40_000)].map(|bandwidth| earned.holders(bandwidth).min(2000))
+            (0..minutes * 30).for_each(|_| earned.add_round(circuits, None));
+            earned.holders().min(2000)
         };
-        assert_eq!(after(60, 0), [HOLDERS_MIN; 2]);
-        assert_eq!(after(10, 1), [2000, 400]);
+        assert_eq!(after(60, 0), HOLDERS_MIN);
+        assert_eq!(after(10, 1), 2000);
         after(60, 1);
-        assert_eq!(after(60, 0), [2000, 400]);
-        assert_eq!(after(300, 0), [HOLDERS_MIN; 2]);
+        assert_eq!(after(60, 0), 2000);
+        assert_eq!(after(300, 0), HOLDERS_MIN);
+    }
+
+    #[test]
+    fn new_connections_take_a_tenth_of_a_small_plans_rate_at_most() {
+        let (mut earned, rate) = (Earned::default(), 225_000);
+        (0..300).for_each(|_| earned.add_round(100, Some(rate)));
+        let share = (earned.holders() * BLOCK_BYTES) as f64 / (600 * rate) as f64;
+        assert!((0.05..0.1).contains(&share), "{share}");
     }
 
     #[test]
