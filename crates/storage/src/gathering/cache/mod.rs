@@ -90,6 +90,7 @@ impl Cache {
             }
         };
         let (started, dial_time) = (Instant::now(), from.peers.dial_time(&holder.id));
+        let is_cold = !from.peers.is_warm(&holder.id);
         let loaded = from.timed(holder, get).await;
         if let (Some(dial_time), Ok(_) | Err(Lack::Busy)) = (dial_time, &loaded) {
             let is_late = loaded.is_err() || started.elapsed() > dial_time + LATE_AFTER;
@@ -99,6 +100,12 @@ impl Cache {
             }
             from.stats.crowd_limit.note_reply(loaded.is_err());
             from.node.spare_reads.note_reply(is_late);
+        }
+        if let Some(dial_time) = dial_time.filter(|_| is_cold && loaded.is_ok()) {
+            // A new connection's first block takes two round trips, as its handshake did, and a
+            // little more. Later ones would show that there has been a first (B3660).
+            let first_block = (dial_time + REPLY_STEP).min(from.stats.latency.patience(false) / 2);
+            sleep_until(started + first_block).await;
         }
         loaded
     }
@@ -141,12 +148,14 @@ impl Cache {
     async fn load(self: Arc<Self>, from: Gatherer, holder: Contact, at: BlockAddress) -> Loaded {
         from.stats.metrics.loads.inc();
         let (started, was_connected) = (Instant::now(), from.peers.is_connected(&holder.id));
+        let is_warm = from.peers.is_warm(&holder.id);
         let (block, transfer) = from.load(&holder, at).await?;
         if let Some(transfer) = transfer.filter(|_| was_connected) {
             self.lags.note(LagKind::Call(holder.id), started.elapsed().saturating_sub(transfer));
         }
         if holder.id != from.node.id {
-            self.lags.record(LagKind::Transfer(holder.id), transfer).await;
+            // A cold connection's time is its window's, and says nothing of the next transfer.
+            self.lags.record(LagKind::Transfer(holder.id), transfer.filter(|_| is_warm)).await;
         }
         Ok(block)
     }
