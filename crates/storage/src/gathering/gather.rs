@@ -27,6 +27,7 @@ use tokio::{
 use super::{
     cache::Cache,
     hedge::{HedgeBudget, Latency},
+    line::Line,
     metrics::Metrics,
     rescue::Rescues,
     search::Search,
@@ -61,6 +62,7 @@ pub struct Gatherer {
 pub struct PeerStats {
     pub latency: Latency,
     pub budget: HedgeBudget,
+    pub(super) line: Line,
     pub metrics: Metrics,
     pub rescues: Rescues,
     pub crowd_limit: ReadLimit,
@@ -172,6 +174,7 @@ impl Gatherer {
         let stats = PeerStats {
             latency: Latency::new(Duration::from_millis(10)),
             budget: HedgeBudget::default(),
+            line: Line::default(),
             metrics,
             rescues: Rescues::new(),
             crowd_limit: ReadLimit::for_crowds(),

@@ -3,6 +3,7 @@
 pub mod cache;
 pub mod gather;
 mod hedge;
+mod line;
 pub mod metrics;
 mod race;
 mod rescue;
