@@ -15,7 +15,7 @@ pub use dial::{Dial, SignOfLife};
 pub use frame::BODY_BYTES_MAX;
 pub use peers::{BACKGROUND_CONNECTIONS_MAX, CONNECTIONS_MAX, Peers};
 pub use router::{Busy, Handler, Router};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 pub use shelf_host::CallError;
 
 /// Calls that one connection may have unanswered.
@@ -32,13 +32,4 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Names the call on the wire. 0 is the ping.
     const KIND: u8;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
-}
-
-/// The call that every router answers by itself.
-#[derive(Serialize, Deserialize)]
-pub struct Ping;
-
-impl Call for Ping {
-    const KIND: u8 = frame::PING;
-    type Reply = ();
 }

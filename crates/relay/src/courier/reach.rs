@@ -11,7 +11,8 @@ use std::{
 
 use futures::future::join_all;
 use prometheus_client::metrics::gauge::Gauge;
-use shelf_net::{host::Purpose, identity::Contact, roster::House, rpc::Ping};
+use serde::{Deserialize, Serialize};
+use shelf_net::{host::Purpose, identity::Contact, roster::House, rpc::Call};
 use shelf_node::Node;
 use shelf_storage::gathering::cache::always_warm;
 use tokio::time::{sleep, timeout};
@@ -24,6 +25,14 @@ const DIALS: usize = 16;
 const DIAL_MAX: Duration = Duration::from_secs(4);
 /// With fewer than one holder in this many, a courier can neither read nor rebuild most blocks.
 const REACHED_ONE_IN: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Ping;
+
+impl Call for Ping {
+    const KIND: u8 = 0;
+    type Reply = ();
+}
 
 /// Keeps [`Node::is_cut_off`] true to the probes, and shows it in `gauge`.
 pub async fn watch(node: Arc<Node>, gauge: Gauge) {

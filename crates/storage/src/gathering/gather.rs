@@ -27,7 +27,6 @@ use tokio::{
 use super::{
     cache::Cache,
     hedge::{HedgeBudget, Latency},
-    line::Line,
     metrics::Metrics,
     rescue::Rescues,
     search::Search,
@@ -62,7 +61,6 @@ pub struct Gatherer {
 pub struct PeerStats {
     pub latency: Latency,
     pub budget: HedgeBudget,
-    pub(super) line: Line,
     pub metrics: Metrics,
     pub rescues: Rescues,
     pub crowd_limit: ReadLimit,
@@ -174,7 +172,6 @@ impl Gatherer {
         let stats = PeerStats {
             latency: Latency::new(Duration::from_millis(10)),
             budget: HedgeBudget::default(),
-            line: Line::default(),
             metrics,
             rescues: Rescues::new(),
             crowd_limit: ReadLimit::for_crowds(),

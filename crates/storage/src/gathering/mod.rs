@@ -3,7 +3,6 @@
 pub mod cache;
 pub mod gather;
 mod hedge;
-mod line;
 pub mod metrics;
 mod race;
 mod rescue;

@@ -122,7 +122,6 @@ impl Gatherer {
     async fn take_up(&self, cache: &Arc<Cache>, address: BlockAddress) {
         if !cache.will_have(address).await
             && !self.stats.is_surely_crowded()
-            && self.overtake(Instant::now()).await
             && Search::new(self, Some(cache), address).first().await.is_none()
             && self.stats.rescues.abandoned.admits(address.stripe)
             && let Ok(found) = self.enough(address.stripe, Some(cache), Vec::new()).await

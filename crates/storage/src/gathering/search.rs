@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{
     cache::Cache,
-    gather::{Gatherer, Lack, Loaded, READ_CALL_MAX},
+    gather::{Gatherer, Lack, Loaded},
     race::Race,
 };
 
@@ -46,8 +46,6 @@ pub struct Search<'a> {
     address: BlockAddress,
     position: u64,
     began: Instant,
-    /// When it last asked anyone.
-    asked_at: Option<Instant>,
     /// Only for clients' reads.
     cache: Option<&'a Arc<Cache>>,
     /// Ranks below this have been asked or put off.
@@ -85,7 +83,6 @@ impl<'a> Search<'a> {
             address,
             position: address.position(),
             began: Instant::now(),
-            asked_at: None,
             cache,
             depth: 0,
             put_off: Vec::new(),
@@ -200,17 +197,6 @@ impl<'a> Search<'a> {
         if let Some(block) = self.wave(holders).await {
             return Some(block);
         }
-        if self.may_be_the_line() {
-            // Holders are put off for their silence, which may have been the line's too.
-            let is_asked = self.awaited.iter().any(|it| it.rank < COPIES);
-            if !is_asked && self.put_off.first().is_some_and(|it| it.rank < COPIES) {
-                let holder = self.put_off.remove(0);
-                self.ask(holder);
-            }
-            if let Some(block) = self.rule_out_the_line().await {
-                return Some(block);
-            }
-        }
         let deadline = Instant::now() + UNHURRIED;
         match self.wait_for_the_living().await {
             None if Instant::now() < deadline => self.hedge(REBUILD_PRICE).await,
@@ -309,45 +295,13 @@ impl<'a> Search<'a> {
 
     /// Asks `holders`, and gives them the usual time to answer.
     async fn wave(&mut self, holders: Vec<Holder>) -> Option<CheckedBlock> {
-        let is_further = self.asked_at.is_some() && !holders.is_empty();
-        if is_further
-            && self.may_be_the_line()
-            && let Some(block) = self.rule_out_the_line().await
-        {
-            return Some(block);
-        }
         if let Some(block) = self.hedge(holders.len()).await {
             return Some(block);
         }
         let have_had_it = holders.iter().all(|it| self.is_overdue(it));
         let patience = if have_had_it { Duration::ZERO } else { self.patience(&holders) };
         holders.iter().for_each(|holder| self.ask(*holder));
-        let (asked_at, half) = (Instant::now(), patience / 2);
-        if let Some(block) = self.wait(&holders, half).await {
-            return Some(block);
-        }
-        if is_further && self.may_be_the_line() {
-            // Its answer is then there by the time that the next step needs it.
-            drop(self.gatherer.probe(asked_at));
-        }
-        self.wait(&holders, patience - half).await
-    }
-
-    /// Whether this is a client's read, and no search has had a reply in time since it last asked.
-    fn may_be_the_line(&self) -> bool {
-        let since = self.asked_at.unwrap_or(self.began);
-        self.cache.is_some() && !self.gatherer.stats.line.has_flowed_since(since)
-    }
-
-    /// Takes replies until any that were only queueing must have come.
-    async fn rule_out_the_line(&mut self) -> Option<CheckedBlock> {
-        let (gatherer, awaited) = (self.gatherer, self.awaited.clone());
-        let overtaken = gatherer.overtake(self.asked_at.unwrap_or(self.began));
-        tokio::select! {
-            biased;
-            Some(block) = self.wait(&awaited, READ_CALL_MAX) => Some(block),
-            _ = overtaken => None,
-        }
+        self.wait(&holders, patience).await
     }
 
     /// Pays for `calls` made while earlier ones may still succeed, or else waits for those.
@@ -401,8 +355,7 @@ impl<'a> Search<'a> {
     fn ask(&mut self, holder: Holder) {
         let (gatherer, cache, address, to) =
             (self.gatherer, self.cache, self.address, holder.contact);
-        let (began, patience) = (self.began, self.patience(&[holder]));
-        self.asked_at = Some(Instant::now());
+        let began = self.began;
         let must_mimic_dial = cache.is_some() && self.dial(&holder).is_none();
         let get = async move {
             if must_mimic_dial {
@@ -411,16 +364,10 @@ impl<'a> Search<'a> {
                 let _ = timeout(longest, gatherer.peers.mimic_dial(&to.id)).await;
             }
             let asked = Instant::now();
-            // A popular block comes with no call.
-            let is_local =
-                to.id == gatherer.node.id || cache.is_some_and(|it| it.is_popular(address));
             let loaded = match cache {
                 Some(cache) => cache.get(gatherer, &to, address).await,
                 None => gatherer.timed(&to, gatherer.load(&to, address).map_ok(|it| it.0)).await,
             };
-            if !is_local {
-                gatherer.stats.line.note_reply(asked.elapsed(), patience);
-            }
             if cache.is_some() && loaded.is_ok() {
                 trace!("block {} {}", (asked - began).as_millis(), asked.elapsed().as_millis());
             }

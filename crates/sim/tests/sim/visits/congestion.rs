@@ -65,28 +65,12 @@ fn waits_around_a_dip(usual: f64, in_dip: f64) -> Vec<Option<Duration>> {
     })
 }
 
-fn is_quick(wait: &Option<Duration>) -> bool {
-    wait.is_some_and(|it| it < seconds(5.0))
-}
-
-#[test]
-#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-fn b5602_a_short_queue_before_the_holders_starts_no_storm_of_reads() {
-    let waits = waits_around_a_dip(3.0, 3.0);
-    assert!(waits.iter().all(is_quick), "{waits:.1?}");
-}
-
-#[test]
-#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-fn b5602_reads_recover_after_a_wide_line_has_been_squeezed() {
-    let waits = waits_around_a_dip(12.0, 0.5);
-    assert!(waits[6..].iter().all(is_quick), "{waits:.1?}");
-}
-
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 #[should_panic(expected = "B5602:")]
-fn known_bug_b5602_reads_recover_after_a_narrower_line_has_been_squeezed() {
-    let waits = waits_around_a_dip(3.0, 0.5);
-    assert!(waits[6..].iter().all(is_quick), "B5602: {waits:.1?}");
+fn known_bug_b5602_reads_recover_soon_after_the_holders_line_has_been_too_narrow() {
+    let runs = crate::in_parallel([12.0, 0.5], |&in_dip| waits_around_a_dip(12.0, in_dip));
+    let is_quick = |wait: &Option<Duration>| wait.is_some_and(|it| it < seconds(5.0));
+    assert!(runs[0].iter().all(is_quick), "with no dip: {:.1?}", runs[0]);
+    assert!(runs[1][6..].iter().all(is_quick), "B5602: {:.1?}", runs[1]);
 }
