@@ -63,3 +63,16 @@ All figures are by calculation.
 | One second for TLS, once TCP has answered | 1.9 s of it | It helps with a frozen process, and not with a seized machine. A satellite's proxy answers TCP at once, so its users would pay as above |
 | A standby takes over from a first tail that is lost | 0.9 s, for a tenth of the launches in a raid | It begins off the beat, and the guard sees when (B111) |
 | **An order names a second courier, which the middle dials if the first is slow** | The same | The best lead. The guard would see nothing, and later tails would need fewer standbys. It must be a race, or long paths would lose their beat |
+
+## Why it hides worse than in 0.7
+
+A request at launch scores 0.93% among two million, where 0.7's scores 0.88. We printed the game's delays from a start to the courier's first sight, for 768 launches of each version.
+
+| Seconds | Least | p25 | Median | p75 | p95 | Most | Width of an even spread that hides as well |
+|---|---|---|---|---|---|---|---|
+| 0.7 | 2.04 | 2.58 | 3.19 | 3.74 | 4.16 | 4.50 | 2.29 |
+| 0.9 | 1.96 | 2.61 | 3.14 | 3.58 | 3.98 | 4.16 | 2.08 |
+
+**The beat gives 2 s to both.** The chain before it varied by about 0.45 s in 0.7, and now by 0.2. That accident was worth a tenth of the crowd, and the score, which also counts pasted keys as rivals, moved by half of that.
+
+By calculation a random wait of up to 0.6 s before the first order would bring it back, for 0.3 s on every launch. It was not built: the simulator's clients all have the same round trips, and real lines differ by more than that.

@@ -36,3 +36,36 @@ Each courier dialled every missing holder again in each round. One machine then 
 
 A courier on a machine of its own would have had room. But one whose line falters would do the same to it, since nothing backs off, and the design cannot be measured at full size. So a courier again keeps four holders for each circuit, and the test of the removed rule went with it.
 **To try:** halve the set while most of it fails to connect, and ping less often. Dials now [back off](cold-holders.md).
+
+## The second attempt
+
+**Problem.** A [trace among 3,000 servers](where-the-time-goes.md#the-fourth-run-among-3000-with-a-trace) gave a read 367 ms at its courier, of a floor of 80. Only 7% of blocks needed no dial.
+
+**Decision.** Each circuit adds four holders a second to the set, and the set fades over an hour. So dials come at the pace of the load, a fleet with readers keeps everyone, and one with a lone client stays cheap.
+Pauses after a failure differ between couriers, or a holder that returns would have a thousand handshakes at once. Pings are 150 s apart. A read asks a warm holder before a cold one. New connections take at most a tenth of a courier's bandwidth. A tester pointed out that a courier on a 2 TB plan would otherwise spend its whole rate on them for five minutes.
+
+**An open connection is not enough.** Its first block still passes TCP's first window, and BBR then paces by the little that it has seen. Two Python sockets behind `wide_area`, at 80 ms, after 24 s of silence, medians of five:
+
+| Ms for 33 KB | The first block | The next |
+|---|--:|--:|
+| BBR | 181 | 123 |
+| BBR, started afresh before the block | 177 | 97 |
+| 14 KB of padding after the handshake | 140 | 126 |
+| 14 KB, and started afresh | 107 | 96 |
+| 20 KB, and started afresh | 103 | 95 |
+| **33 KB, and started afresh** | **98** | **93** |
+| CUBIC, with or without padding | 190 | 188 |
+
+So by itself the connection saves 164 ms, the padding 54, and the fresh start 29. Padding of 14 KB ran among 3,000 servers. We then made it a whole block, so that a padded connection cannot be told from one that has carried a block.
+A holder on CUBIC forgets its window in any silence, and gains only the handshake.
+
+| `waits.py --share 0.08 --seconds 240 here --servers 240`, on eight cores, once each: p50 / p90 / p99 | Before | With this and B5600's fix |
+|---|---|---|
+| A read at its courier, ms | 351 / 620 / 845 | 109 / 184 / 369 |
+| 200 KB, s | 1.47 / 1.83 / 2.68 | 1.11 / 1.31 / 1.84 |
+| 1 MiB from the launch | 6.36 / 8.10 / 14.1 | 5.99 / 7.28 / 9.18 |
+
+**The cost.** Among 3,000 servers a courier has up to 3,000 connections, and 7 ms more of a core each second while a twentieth of the fleet restarts each minute. Its pings take 3.6 KB/s, and a holder's answers half of that.
+A courier receives up to 70 MB after a start, and a holder sends 35 MB after one. A holder whose bandwidth is in use sends no padding. All but the processor time is calculated.
+
+**Our wrong guess** was that a warm set would mend the cache's game by itself. It made it worse, until [B3660](bugs/b3660-grown-window.md) was fixed.

@@ -218,3 +218,66 @@ A second of the burst cost servers 13.3 ms against 12.7, which is 20 ms for each
 
 **The question.** Among 240 servers a trace blames cold holders and the gap after a dead courier. But there two holders in five are warm, and reads soon open every window.
 Is that so among 3,000? And can its couriers keep two million connections, which [collapsed](warm-holders.md#why-it-was-removed) the first time? One machine cannot hold them, so it takes the same 71 machines, for a run before and a run after.
+
+Both runs had a trace of couriers' reads and of each visitor's cells (`lane_use.py`), and one thread in each of a server's pools. "Before" is 5c53d416, which reads as 0.8 does. "After" adds [warm holders](warm-holders.md#the-second-attempt) and [a tail that runs on](bugs/b5600-a-dead-courier-left-a-gap.md).
+It ran first, after 210 s of lighter visits that let its couriers connect. No fetch of 6,581 failed, nor of 6,568 before.
+
+**Limits.** Each is one run. Hosts withheld 4 to 6% of the cores at the median, and up to 32% in the worst tenth of the readings. Lines were not capped, and there were no always-on readers, which these tunnels could not carry.
+"After" padded a connection with 14 KB, where the final code has 32 KiB, and lacked the fix of [B3660](bugs/b3660-grown-window.md), which slows a block on a reused cold connection.
+
+| Seconds: p50 / p90 / p99 / last | Before | After | The lane's limit: p50 / p99 | Mark |
+|---|---|---|---|---|
+| Documents, within 570 s | 1.81 / 4.66 / 7.01 / 22.5 | **1.49** / 4.27 / 5.82 / 23.7 | 0.88 / 4.06 | 1.3: missed / 6.0: met |
+| Documents, within 595 s | 1.84 / 4.98 / 11.1 / 34.8 | 1.53 / 4.56 / 13.0 / 32.1 | 0.88 / 6.5 before, 9.1 after | |
+| 200 KB in the burst | 1.46 / 2.06 / 3.21 / 11.1 | **1.24** / 1.61 / 2.49 / 4.80 | 0.74 | 1.1: missed / 2.7: met |
+| 1 MiB from the launch | 6.40 / 8.12 / 10.3 / 18.5 | **6.04** / 7.79 / **10.4** / 17.3 | 4.7, with the beat | 5.5 / 9: both missed |
+| 1 MiB in the ninth minute | 5.35 / 6.16 / 6.46 | 4.74 / 5.22 / 11.2 (of 26) | 4.06 | |
+| 50 KB on `pocket` | 5.92 / 9.43 / 15.1 / 23.0 | 5.40 / 8.72 / 14.7 / 26.8 | 3.66 | |
+
+The number is now 1.43 times its limit. The same code that gave 8.4 in the third run gave 7.0 here, so runs differ by as much as the gain. Medians agree to 0.02 s.
+
+| Each phase: p50 / p90 / p99 | Before | After |
+|---|---|---|
+| At a courier, ms: until a block's holder is asked | 164 / 286 / 601 | 0 / 163 / 348 |
+| From then until the block has come | 186 / 222 / 529 | 110 / 187 / 303 |
+| A read of three blocks | 367 / 614 / 1,019 | 127 / 378 / 702 |
+| Blocks that needed no dial | 7% | 88% |
+| A document's head, s | 1.15 / 1.52 / 2.72 | 0.90 / 1.24 / 2.31 |
+| A launch's first circuit | 2.56 / 3.37 / 5.96 | 2.58 / 3.45 / 5.93 |
+
+| Documents that met: share; first answer, p50 / p90 s; lane idle after it | Before | After |
+|---|---|---|
+| The same tails | 26%; 1.00 / 1.13; 0.06 / 0.27 | 30%; 0.74 / 0.86; 0.08 / 0.30 |
+| A change of tail | 45%; 1.02 / 1.17; 0.31 / 0.90 | 40%; 0.76 / 0.91; 0.24 / 0.62 |
+| A lost tail | 10%; 1.03 / 1.25; 0.38 / **1.94** | 14%; 0.78 / 0.91; 0.24 / **0.69** |
+| A change of leg | 12%; 1.04 / 1.35; 0.36 / 1.51 | 9%; 0.79 / 1.17; 0.34 / 1.51 |
+| The visit's last steps | 6%; 1.16 / 6.46; 0.19 / 5.33 | 6%; 0.85 / 5.25; 0.28 / 5.61 |
+
+**So "the rest" was** 0.16 s of dials, 0.11 of TCP's window and pace, 0.33 of ticks and heartbeats, and 0.35 of cover or repeated bytes at changes of tail and faults. The first two are nearly gone.
+
+| % of each 20 s, p50 / p90 | Computing, of one core: before; after | Waiting for a core | Sending, of 1 Gbit/s |
+|---|---|---|---|
+| A guard | 0.2 / 1.1; 0.2 / 1.1 | 0.03 / 0.3; 0.03 / 0.2 | 0 / 0.3; 0 / 0.3 |
+| A middle | 0.9 / 1.4; 1.1 / 1.7 | 0.3 / 1.1; 0.5 / 2.6 | 0.02 / 0.3; 0.04 / 0.3 |
+| A courier | 1.0 / 1.6; **1.7** / 2.5 | 0.4 / 2.5; 2.0 / 7.0 | 0.05 / 0.1; 0.07 / 0.2 |
+
+Disks were under 2% busy. Servers still wait for over 95% of the time. A courier's machine held 130,000 sockets in 3.7 GB, and was 45% busy in place of 29%, mostly in its tunnel.
+
+**Why the last were last.** Within 595 s, all 24 of the slowest 1% were large files that met the low steps or the visit's end, in both runs. Within 570 s, ten of 23 were megabytes that the lane's rate explains, six met a failed relay or courier, and four a raid otherwise.
+
+### What stands in the way
+
+- **The medians: ticks.** The first answer takes 0.74 s, of a floor of 0.40. Each of seven servers holds a cell for a tick or a heartbeat, 40 ms on average. Shorter ones cost [processor time](relay-cpu.md), which has a mark too. A default server has several threads and half the heartbeat, which by calculation takes off 0.08 s.
+- **The medians: restarts.** One courier in twenty restarts each minute here, and needs four minutes of this light load to reconnect. So 12% of blocks still dial. Among 240 servers, where 2% do, 200 KB takes 1.10 s.
+- **The launch.** With a burst of 576 KiB/s its limit is 4.7 s. Ours is a chain of 1.5 s, half a beat, the tail's lead of 1 s, 0.3 s down and 1.9 s of sending, and the trace shows no idle part in it. Its p99 is frozen guards, and first tails that are lost and cost a beat. [Each remedy costs hiding](a-launch-traced.md#not-built).
+- **The visit's end.** `jog` ends 560 to 580 s after the start, so by calculation 1.2% of all documents take over 6.5 s with no fault at all.
+  Among 60 servers with round trips of 0 to 220 ms (`waits.py --share 0.4 here --path "--unequal --round-trip-ms 110"`, once, on eight cores), the p99 of 956 was **12.8 s** within 595 s, against a mark of 6.5, and 5.4 within 570. Only a timetable with no low steps meets that mark, and [they are already too short to hide in](bugs/b5601-the-low-steps-are-empty-half-the-time.md).
+- **Another transport.** Over UDP with a key for each pair, every block would take one round trip, restarts or not. That is 0.03 s at the median of a read, and 0.25 at its p90.
+
+### What failed
+
+- **The first run collapsed, and that was half our own doing.** We gave servers 24 MiB, too little to save a roster of 3,000, so those that a raid restarted came back with half of it. Thirty seconds later the tunnels were full.
+  Holders then sent twenty times the blocks that readers had asked for, and next to no read ended for nine minutes. With the roster saved it did not happen. That the fleet could not recover is [B5602](bugs/b5602-a-squeezed-line-never-drained.md).
+- **`fleet.py up` admitted 1,436 servers in four minutes,** ever more slowly. Approving the other 1,500 as applications took two, so it now does that.
+- **Counting on warm holders at a change of tail** (100 ms for them, not 300) left the idle time at 0.11 / 0.33 s, against 0.10 / 0.31, among 240 servers. It was not kept.
+- **Not built: staggering the two tails.** A first tail of another length would show its courier that the client has just started. **Nor an order that names two couriers,** since a spying middle would pick the spy among them.

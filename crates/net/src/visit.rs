@@ -126,7 +126,7 @@ mod tests {
         }
     }
 
-    /// So a guard that lowers one client's rate only moves it to another crowd.
+    /// So a guard that lowers one client's rate cannot give it one of its own.
     #[test]
     fn every_rate_that_a_guard_can_grant_is_a_step_of_everyones_timetable() {
         for lane in Lane::ALL {
