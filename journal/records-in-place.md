@@ -1,8 +1,10 @@
-# TLS records are sealed and opened in place
+# TLS records in place gained too little to keep
 
 **Problem.** A visit's MB cost servers 18 to 20 ms on 0.8, against a mark of 14 and a limit that had been put at 7. That is `bench --mode cover --clients 200 --duration 25s`, on 60 servers.
 
-**The mark is missed.** It now costs 16.4 to 17.2 ms, where 0.8 had 17.4 to 18.5 on the same machine. What stands in the way is the number of batches.
+**Decision.** Records in place (43c2abdb) were built, measured and taken out again, in the commit "Leave TLS records to rustls again". They gained about 5%, and made the nonces and key changes of every connection ours. Only the shared buffers stay.
+
+**The mark is missed.** With both it cost 16.4 to 17.2 ms, where 0.8 had 17.4 to 18.5 on the same machine, so it is now about as in 0.8. What stands in the way is the number of batches.
 
 ## The cost follows the batches
 

@@ -10,13 +10,14 @@ use anyhow::{Result, anyhow};
 use shelf_net::{
     host::{Accepted, Stream},
     source::{Source, Waiting},
-    tls::Listener,
+    tls::{self, Secured},
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     task::JoinHandle,
     time::{sleep, timeout},
 };
+use tokio_rustls::TlsAcceptor;
 
 use super::{Traffic, socket::Socket, websocket::WebSocket};
 
@@ -51,7 +52,7 @@ where
 
 /// Takes our TLS, bare or inside a WebSocket.
 pub(super) async fn admit(
-    acceptor: &Listener,
+    acceptor: &TlsAcceptor,
     tcp: TcpStream,
     traffic: Traffic,
 ) -> io::Result<Accepted> {
@@ -67,12 +68,14 @@ pub(super) async fn admit(
 }
 
 pub(super) async fn secure(
-    acceptor: &Listener,
+    acceptor: &TlsAcceptor,
     stream: impl Stream + 'static,
     source: Source,
 ) -> io::Result<Accepted> {
-    let (stream, peer) = acceptor.accept(stream).await?;
-    Ok(Accepted { stream, peer, source })
+    let stream = acceptor.accept(stream).await?;
+    let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let peer = key.map(tls::id_of).transpose().map_err(io::Error::other)?;
+    Ok(Accepted { stream: Box::new(Secured(stream.into())), peer, source })
 }
 
 /// Takes a WebSocket. Only a web server on this machine is believed about whom it comes from.

@@ -21,6 +21,7 @@ use tokio::{
     net::TcpListener,
     sync::{Mutex, mpsc},
 };
+use tokio_rustls::TlsAcceptor;
 
 use super::{
     Machine, Reach, door, machine::BLOCKING_THREADS_MAX, overflow::Overflow, timing::rank,
@@ -37,7 +38,7 @@ struct RealPlatform {
     /// A server has none: strangers cause its jobs, so its threads have a limit.
     overflow: Option<Overflow>,
     credentials: Option<Arc<CertifiedKey>>,
-    acceptor: Option<tls::Listener>,
+    acceptor: Option<TlsAcceptor>,
     incoming: Option<Arc<Mutex<mpsc::Receiver<Accepted>>>>,
 }
 
@@ -74,7 +75,7 @@ impl Machine {
 
     fn listening_host(&self, identity: &Identity, listener: TcpListener, reach: Reach) -> Host {
         let credentials = tls::credentials(identity);
-        let acceptor = tls::Listener::new(credentials.clone());
+        let acceptor = TlsAcceptor::from(Arc::new(tls::listener(credentials.clone())));
         let (accepted, incoming) = mpsc::channel(ACCEPTED_QUEUE_MAX);
         let parts = (acceptor.clone(), accepted.clone(), self.traffic().clone());
         let admit = move |tcp| {

@@ -1,6 +1,6 @@
 //! Reads a busy socket in large gulps.
 //!
-//! A handshake asks for one record at a time, and the layers of a bridge for a few KiB.
+//! rustls asks for 4 KiB at a time, which would be nine system calls for one block.
 
 use std::{
     io,
@@ -22,7 +22,7 @@ const GULP_BYTES: usize = 64 * 1024;
 #[derive(Default)]
 pub(super) struct ReadAhead {
     unread: BytesMut,
-    /// The last read filled a small buffer, so more is probably waiting.
+    /// The last read filled its buffer, so more is probably waiting.
     is_busy: bool,
 }
 
@@ -48,7 +48,7 @@ impl ReadAhead {
         if self.unread.is_empty() {
             if !std::mem::take(&mut self.is_busy) {
                 ready!(source.poll_read(cx, buf))?;
-                self.is_busy = buf.remaining() == 0 && buf.capacity() < GULP_BYTES;
+                self.is_busy = buf.remaining() == 0;
                 return Poll::Ready(Ok(()));
             }
             let mut gulp = BytesMut::with_capacity(GULP_BYTES);

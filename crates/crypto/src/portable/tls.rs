@@ -168,10 +168,10 @@ impl Tls13AeadAlgorithm for Parts {
 
     fn extract_keys(
         &self,
-        key: AeadKey,
-        iv: Iv,
+        _: AeadKey,
+        _: Iv,
     ) -> Result<ConnectionTrafficSecrets, UnsupportedOperationError> {
-        Ok(ConnectionTrafficSecrets::Aes256Gcm { key, iv })
+        Err(UnsupportedOperationError)
     }
 }
 

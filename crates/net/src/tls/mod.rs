@@ -1,12 +1,7 @@
 //! TLS 1.3 between pinned Ed25519 keys: no certificates, names or resumption, and one hybrid
 //! post-quantum key exchange.
 
-mod handshake;
-mod layers;
-mod records;
 mod secured;
-#[cfg(test)]
-mod tests;
 
 use std::{
     io,
@@ -17,22 +12,22 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
     client::{
-        AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection,
+        AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{CryptoProvider, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
-        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, ServerConnectionData,
-        UnbufferedServerConnection,
+        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::CertifiedKey,
     version::TLS13,
 };
 use shelf_format::signing::PublicKey;
+use tokio_rustls::TlsConnector;
 
-use self::secured::Secured;
+pub use self::secured::Secured;
 use crate::{
     host::Stream,
     identity::{Contact, Identity, ServerId},
@@ -58,12 +53,10 @@ pub fn credentials(identity: &Identity) -> Arc<CertifiedKey> {
 pub async fn dial(
     to: &Contact,
     credentials: Option<Arc<CertifiedKey>>,
-    mut stream: impl Stream + 'static,
+    stream: impl Stream + 'static,
 ) -> io::Result<Box<dyn Stream>> {
-    let (config, name) = (dialler(to.id, credentials).into(), to.address.ip().into());
-    let mut end = UnbufferedClientConnection::new(config, name).map_err(invalid)?;
-    handshake::run(&mut end, &mut stream).await?;
-    Ok(Box::new(Secured::new(stream, handshake::finish(end)?)))
+    let connector = TlsConnector::from(Arc::new(dialler(to.id, credentials)));
+    Ok(Box::new(Secured(connector.connect(to.address.ip().into(), stream).await?.into())))
 }
 
 fn dialler(to: ServerId, credentials: Option<Arc<CertifiedKey>>) -> ClientConfig {
@@ -80,54 +73,22 @@ fn dialler(to: ServerId, credentials: Option<Arc<CertifiedKey>>) -> ClientConfig
     };
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
-    config.enable_secret_extraction = true;
     config
 }
 
-/// Shakes hands with those who dial a server. Clones are cheap.
-#[derive(Clone)]
-pub struct Listener(Arc<ServerConfig>);
-
-impl Listener {
-    pub fn new(credentials: Arc<CertifiedKey>) -> Self {
-        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
-            .with_protocol_versions(&[&TLS13])
-            .expect("the provider speaks TLS 1.3")
-            .with_client_cert_verifier(Arc::new(AnyOrNoKey))
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(credentials)));
-        config.send_tls13_tickets = 0;
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.enable_secret_extraction = true;
-        Self(config.into())
-    }
-
-    /// Shakes hands over `stream`. Also returns the caller's id, if it has proved one.
-    pub async fn accept(
-        &self,
-        stream: impl Stream + 'static,
-    ) -> io::Result<(Box<dyn Stream>, Option<ServerId>)> {
-        let (secured, peer) = self.shake_hands(stream).await?;
-        Ok((Box::new(secured), peer))
-    }
-
-    async fn shake_hands<S: Stream>(
-        &self,
-        mut stream: S,
-    ) -> io::Result<(Secured<S, ServerConnectionData>, Option<ServerId>)> {
-        let mut end = UnbufferedServerConnection::new(self.0.clone()).map_err(invalid)?;
-        handshake::run(&mut end, &mut stream).await?;
-        let key = end.peer_certificates().and_then(<[_]>::first);
-        let peer = key.map(id_of).transpose().map_err(invalid)?;
-        Ok((Secured::new(stream, handshake::finish(end)?), peer))
-    }
-}
-
-fn invalid(error: Error) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, error)
+pub fn listener(credentials: Arc<CertifiedKey>) -> ServerConfig {
+    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the provider speaks TLS 1.3")
+        .with_client_cert_verifier(Arc::new(AnyOrNoKey))
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(credentials)));
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config
 }
 
 /// The id in a raw public key.
-fn id_of(key: &CertificateDer<'_>) -> Result<ServerId, Error> {
+pub fn id_of(key: &CertificateDer<'_>) -> Result<ServerId, Error> {
     let bytes = key.strip_prefix(PUBLIC_PREFIX).and_then(|bytes| bytes.try_into().ok());
     Ok(ServerId(PublicKey(bytes.ok_or(CertificateError::BadEncoding)?)))
 }

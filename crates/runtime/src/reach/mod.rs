@@ -5,7 +5,6 @@ mod nat64;
 mod proxy;
 mod route;
 mod web;
-mod web_tls;
 
 use std::{
     io,

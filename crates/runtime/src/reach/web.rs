@@ -2,11 +2,15 @@
 
 use std::io;
 
-use shelf_net::{host::Stream, identity::Contact, tls};
+use shelf_net::{
+    host::Stream,
+    identity::Contact,
+    tls::{self, Secured},
+};
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::http::Uri;
 
-use super::{Credentials, Obstacle, Reach, certificates::web_config, web_tls::WebTls};
+use super::{Credentials, Obstacle, Reach, certificates::web_config};
 use crate::{Traffic, socket::Socket, websocket::WebSocket};
 
 impl Reach {
@@ -55,7 +59,7 @@ impl Reach {
         let signed_at = self.directory.as_ref().map(|it| it.signed_at());
         let config = tokio::task::spawn_blocking(move || web_config(signed_at)).await??;
         let connector = TlsConnector::from(config);
-        let secured = WebTls(connector.connect(name, socket).await?);
+        let secured = Secured(connector.connect(name, socket).await?.into());
         Ok(tls::dial(&to, own, WebSocket::open(url, secured).await?).await)
     }
 }
