@@ -91,6 +91,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [a-launch-traced](a-launch-traced.md): Small gains in a launch, and why the wait for the beat overlaps nothing.
 - [carrier-one-owner](carrier-one-owner.md): The carrier has one owner.
 - [links-on-a-plan](links-on-a-plan.md): What links cost a monthly plan.
+- [a-rush-on-savings](a-rush-on-savings.md): Later choices go to servers that can burst (B5025).
+- [records-in-place](records-in-place.md): Our own TLS records gained too little, and the floor of a visit's processor time.
 
 ## Privacy
 
@@ -214,6 +216,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [quick-checks](quick-checks.md): Check one area at a time.
 - [crates-by-role](crates-by-role.md): One crate for each role, and no code for peers that run 0.6.
 - [tests-changed-in-0.9](tests-changed-in-0.9.md): A second reading of each test and promise that changed.
+- [a-simulated-year](a-simulated-year.md): A network's year, with a checker that counts the copies on its disks.
+- [pushing-a-rush](pushing-a-rush.md): What gives way first, on unequal ports and plans.
 
 ## Bugs
 
