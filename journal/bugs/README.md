@@ -332,7 +332,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B781](b781-old-key-goes-unasked.md): `--yes` published an earlier edition's key
 - [B782](b782-deleted-word-in-doc.md): a deleted word in a .doc runs into its replacement
 - [B784](b784-renamed-folder-shifts-numbers.md): a renamed folder pays for most of the index, if files also come or go
-- [B3660](b3660-grown-window.md): TCP's window hints at which holders a courier has read from (open)
+- [B3660](b3660-grown-window.md): TCP's window hinted at which holders a courier had read from (fixed in part)
 - [B790](b790-lending-ignores-processor-time.md): servers lend more to visits than their processors carry (open)
 - [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier
 - [B820 to B826](b820-hints-and-bills.md): a review of hints, monthly limits, editions and search
@@ -561,7 +561,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2200](b2200-all-clear-after-growth.md): after a large growth, a tenth destroyed files, and `steward status` passed
 - [B2201](b2201-middle-in-the-guards-zone.md): a visit's middle was often in its guard's zone
 - [B2202](b2202-lost-spare-copies-wait-a-day.md): spare copies that went with their servers waited for the daily pass
-- [B2203](b2203-reads-stall-after-growth.md): reads stall after a large growth on narrow ports (open)
+- [B2203](b2203-reads-stall-after-growth.md): reads stall after a large growth on narrow ports
 - [B2220](b2220-all-clear-after-enlarging.md): `steward status` passed as soon as the small disks were enlarged
 - [B2221](b2221-first-zone-cannot-be-withdrawn.md): a first zone could not be withdrawn
 - [B2240](b2240-excluded-attachment-goes-out.md): `--exclude` let out an attachment of that name
@@ -767,11 +767,11 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5022](b5022-plans-billed-for-padding.md): idle `pocket` readers silenced servers on plans
 - [B5023](b5023-one-holder-fills-the-line-for-second-seals.md): one holder could fill every server's line for second seals
 - [B5024](b5024-metrics-port-keeps-requests.md): the metrics port kept unfinished requests for ever
-- [B5025](b5025-a-rush-loses-its-visits.md): in the weekly rush, nine in ten lose their visit (open)
+- [B5025](b5025-a-rush-loses-its-visits.md): in the weekly rush, nine in ten lost their visit
 - [B5030](b5030-clean-brings-back-hidden-photos.md): `clean FOLDER` brought back deleted and hidden photos
 - [B5031](b5031-trimmed-footage-is-played.md): the player gave what was trimmed off or switched off
-- [B5032](b5032-redacted-names-that-a-pdf-keeps.md): a PDF is "checked" though a redacted name is still in it (open)
-- [B5033](b5033-boxes-that-office-checks-miss.md): ordinary boxes on slides, and labelled boxes in documents, are missed (open)
+- [B5032](b5032-redacted-names-that-a-pdf-keeps.md): a PDF was "checked" though a redacted name was still in it
+- [B5033](b5033-boxes-that-office-checks-miss.md): ordinary boxes on slides, and labelled boxes in documents, were missed
 - [B5034](b5034-yes-is-silent.md): `publish --yes` said nothing of a large part, or of coordinates in a recording
 - [B5035](b5035-clean-keeps-or-loses-too-much.md): clean copies kept a clock, a name or a depth map, and lost transparency and colours
 - [B5036](b5036-a-crash-marks-the-newest-blocks.md): after a crash, a disk showed which blocks were arriving
@@ -780,12 +780,12 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5039](b5039-audit-omits-spare-copies.md): `server audit` left spare copies out
 - [B5040](b5040-nothing-new-over-a-retraction.md): "Nothing new" over a retraction that was never on the screen
 - [B5041](b5041-locked-follows-hide-a-correction.md): locked follows hid a correction, and a story opened under another feed's title
-- [B5042](b5042-merged-cells-and-links.md): previews give a merged cell to one row, and drop links' addresses (open)
+- [B5042](b5042-merged-cells-and-links.md): previews dropped merged cells and links' addresses
 - [B5043](b5043-wrapped-link-saves-everything.md): a wrapped link saved the whole publication
-- [B5044](b5044-mp3s-play-from-the-wrong-place.md): MP3s of speech, or of varying rate, play minutes from where they say (open)
-- [B5045](b5045-sound-films-stop.md): sound WebM films stop or are called damaged (open)
-- [B5046](b5046-false-costs-during-a-hold.md): costs and times ignore a hold (open)
-- [B5047](b5047-kept-saves.md): kept saves lose progress, come twice, or cannot be deleted (open)
+- [B5044](b5044-mp3s-play-from-the-wrong-place.md): MP3s played minutes from where they said
+- [B5045](b5045-sound-films-stop.md): the player failed on films that the browser alone plays
+- [B5046](b5046-false-costs-during-a-hold.md): costs and times ignored a hold
+- [B5047](b5047-kept-saves.md): kept saves lost progress, came twice or could not be deleted
 - [B5048](b5048-persian-digits.md): fields for numbers refused Persian and Arabic digits
 - [B5050](b5050-slow-disks-fail-publishes.md): three slow disks of 30 failed publishes
 - [B5051](b5051-another-index-pays-again.md): after an upgrade, an unfinished folder was paid for again in full
@@ -794,13 +794,13 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5054](b5054-posts-and-cleaned-files-pay-twice.md): a post from two homes, or a cleaned file after a restart, costs more than it said (open)
 - [B5055](b5055-offline-for-two-minutes.md): a publish that began offline failed after 120 s, and said 60
 - [B5060](b5060-a-bad-line-changes-guards.md): on a line that is slow or drops out, a client keeps changing guard (open)
-- [B5061](b5061-many-fetches-in-a-visit.md): over 50 fetches at once get a fraction of a visit (open)
-- [B5062](b5062-stories-wait-behind-fetches.md): beside many fetches a story does not arrive, or does not open (open)
+- [B5061](b5061-many-fetches-in-a-visit.md): over 50 fetches at once got a fraction of a visit
+- [B5062](b5062-stories-wait-behind-fetches.md): beside many fetches a story did not arrive, or did not open
 - [B5063](b5063-a-visit-starves-the-lane.md): a client's own visit starves `field` or `desk` (open)
 - [B5064](b5064-a-hold-on-the-stated-line.md): on the line that the guide names, a hold is given up as it begins (open)
 - [B5065](b5065-killed-publishes-keep-the-lane.md): killed publishes go on using the lane (open)
-- [B5066](b5066-waiting-fetches-use-up-descriptors.md): with 1,024 open files allowed, fetches that should wait fail (open)
-- [B5067](b5067-slow-steady-fetches-in-a-raid.md): the slowest steady fetch in a raid may be slower than on 0.7 (open)
+- [B5066](b5066-waiting-fetches-use-up-descriptors.md): with 1,024 open files allowed, fetches that should wait failed
+- [B5067](b5067-slow-steady-fetches-in-a-raid.md): the slowest steady fetch in a raid has several seconds added (open)
 - [B5220](b5220-status-overrates-savings.md): holders overrated what repair could have on a plan
 - [B5221](b5221-flapping-leaves-surplus.md): a holder that kept dropping out left surplus copies for a day
 - [B5260](b5260-a-crowd-kept-the-middles.md): one address kept the middles full through other guards
@@ -822,7 +822,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5331](b5331-app-books-no-visit.md): an app without `maintain` booked no visits
 - [B5332](b5332-batch-corrects-twice.md): one step of posts could repeat a post or hide a correction
 - [B5340](b5340-a-wrong-date-stops-publishes.md): one steward with a wrong date stopped publishes, and `steward status` passed
-- [B5341](b5341-a-restored-home-keeps-the-salt.md): after a home is restored, a redacted file's key can confirm what was taken out (open)
+- [B5341](b5341-a-restored-home-keeps-the-salt.md): after a home was restored, a redacted file's key could confirm what was taken out (in part)
 - [B5342](b5342-old-disks-lose-spare-copies.md): spare copies that went with an old disk were not given again
 - [B5343](b5343-apply-drops-a-waiting-zone.md): the next `server apply` dropped a waiting change of zone
 - [B5344](b5344-approve-replaces-a-waiting-vote.md): `steward approve` replaced the steward's own waiting vote
@@ -835,7 +835,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5401](b5401-dead-founders-stop-a-growth.md): three founders that died during a step kept all others waiting for three days
 - [B5402](b5402-old-clients-list-waiting-guards.md): a client on 0.8 keeps waiting guards on its list (open)
 - [B5404, B5405](b5404-revoked-and-then-restarted.md): keepers that restarted just after a revocation restored nothing, and said that all was well
-- [B5406](b5406-late-starters-skip-the-steps.md): servers that first run long after their admission skip the steps (open)
+- [B5406](b5406-late-starters-skip-the-steps.md): servers that first ran long after their admission skipped the steps
 - [B5420](b5420-a-saved-folder-with-another-index.md): a folder that was saved with an earlier index, and whose key was lost, was paid for again
 - [B5421](b5421-a-closing-across-versions.md): `feed close` blamed a dead client when the running one was 0.8
 - [B5422](b5422-an-edit-passed-for-a-new-index.md): beside a checkpoint of 0.7 or 0.8, an edit of the last file passed for a new index
@@ -843,12 +843,35 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B5441](b5441-two-stars-fit-folders-above.md): `--exclude '**draft**'` fitted the folders above the source
 - [B5442](b5442-clean-passes-over-empty-files.md): `clean FOLDER` passed over an empty file in silence
 - [B5443, B5444 and B5445](b5443-links-at-line-breaks.md): three faults in the fix for changed links
-- [B5446](b5446-a-fragmented-films-trimmed-end.md): the page plays the trimmed end of a fragmented film that also begins between key frames (open)
+- [B5446](b5446-a-fragmented-films-trimmed-end.md): the page played the trimmed end of a fragmented film that also begins between key frames
 - [B5447](b5447-coordinates-in-an-mp3.md): `publish --yes` said nothing of coordinates in an MP3's tag
-- [B5448](b5448-a-clean-copy-keeps-the-time-of-day.md): a clean copy keeps a film's start time if it is under a day (open)
+- [B5448](b5448-a-clean-copy-keeps-the-time-of-day.md): a clean copy kept a film's start time if it was under a day
 - [B5460](b5460-a-seal-passes-the-limit-too-easily.md): a seal's copy could pass the limit for publishes whenever any holder was slow (fixed in part)
-- [B5461](b5461-two-stars-after-a-slash-fit-folders-above.md): `**/draft**` still fits the folders above the source (open)
-- [B5462](b5462-a-large-raided-file-can-be-late.md): among six raids at once, a file of 2 MB can fail to come within a minute (open)
+- [B5461](b5461-two-stars-after-a-slash-fit-folders-above.md): `**/draft**` still fitted the folders above the source
+- [B5462](b5462-a-large-raided-file-can-be-late.md): a read with two blocks behind "busy" holders failed at every courier
+- [B5470](b5470-fast-steps-spent-the-rushs-reserve.md): relays lent fast steps the savings that are kept for a rush
+- [B5471](b5471-publishes-fail-in-a-rush.md): publishes fail in a rush, long before fetches do (open)
+- [B5472](b5472-visits-lack-tails-in-a-rush.md): in a rush, a visit is often short of a tail (open)
+- [B5473](b5473-received-blocks-end-links-on-a-small-plan.md): blocks that a courier receives can end its links, on a small plan (open)
+- [B5510](b5510-returning-servers-skip-the-steps.md): servers that return from being away skip the steps (open)
+- [B5511](b5511-a-late-list-lets-a-server-in.md): a server skipped its wait if the admission overtook a steward's list
+- [B5512](b5512-moves-for-a-passing-roster.md): founders sent blocks twice when an admission came in several rosters
+- [B5530](b5530-status-passes-beside-a-blank-disk.md): the status passed just after a holder came back with a blank or old disk
+- [B5531](b5531-status-passes-while-copies-are-on-their-way.md): a holder said that it owed nothing while its copies were on their way
+- [B5532](b5532-four-operators-share-keepers.md): with four operators, two spare copies of a block shared a keeper
+- [B5533](b5533-first-to-run-ahead-owe-nothing.md): the first holders to run ahead said that they owed nothing
+- [B5534](b5534-a-newcomer-stays-new.md): a newcomer stayed new long after its blocks had come (open)
+- [B5550](b5550-what-the-check-still-misses.md): what the check for covered text still misses (open)
+- [B5600](b5600-a-dead-courier-left-a-gap.md): a dead courier left a visit's leg with no tail for seconds
+- [B5601](b5601-the-low-steps-are-empty-half-the-time.md): the low steps of a visit are empty for half of the time (open)
+- [B5602](b5602-a-squeezed-line-never-drained.md): once the line to the holders has been too narrow, reads keep it full (open)
+- [B5610](b5610-an-upgrade-just-after-a-revocation.md): keepers that leave 0.8 just after a revocation save no orphan (open)
+- [B5611](b5611-a-dead-middle-cost-a-visit.md): with no rush, one dead middle cost visitors their visit (fixed in part)
+- [B5630 to B5638](b5630-more-ways-past-the-check.md): more ways past the check for covered text (open)
+- [B5639](b5639-a-folder-above-no-longer-excluded.md): `--exclude '**/cases/**/names.txt'` published that file from `cases/leak`
+- [B5640](b5640-false-link-marks.md): a sheet's preview gave a false address for a link, or none
+- [B5641](b5641-long-mp3s-seek-off.md): a long MP3 of varying rate still played up to 50 s from its time
+- [B5642 and B5643](b5642-a-snug-bar-on-a-scan.md): a snug bar on a scan was missed, and an encrypted scan raised a false alarm
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)

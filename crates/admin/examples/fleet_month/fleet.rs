@@ -105,8 +105,7 @@ impl Fleet {
 
     /// A visit's choices in a house. One that has left is never the first, unless most have.
     pub fn draw_for_visit(&self, house: House, count: usize, rng: &mut StdRng) -> Vec<usize> {
-        let lottery = &self.houses[house.index()];
-        let mut draws = std::iter::repeat_with(|| lottery.draw_for_a_visit(house, count, rng));
+        let mut draws = std::iter::repeat_with(|| self.draw(house, 1, count, rng));
         let listed = draws.by_ref().take(8).find(|it| !self.servers[it[0]].has_left());
         listed.or_else(|| draws.next()).expect("the draws never end")
     }
@@ -151,14 +150,6 @@ impl Lottery {
         let mut drawn = Vec::new();
         self.fill(&mut drawn, usual, &self.first, rng);
         self.fill(&mut drawn, count, &self.later, rng);
-        drawn
-    }
-
-    /// Among ushers and middles only the second choice is a later one.
-    fn draw_for_a_visit(&self, house: House, count: usize, rng: &mut StdRng) -> Vec<usize> {
-        let later_until = if house == House::Courier { count } else { count.min(2) };
-        let mut drawn = self.draw(1, later_until, rng);
-        self.fill(&mut drawn, count, &self.first, rng);
         drawn
     }
 

@@ -302,8 +302,7 @@ fn ushered(roster: &Roster, ushers: &[Member], middles: &[ServerId]) -> Vec<Path
     paths.into_iter().map(|(_, path)| path).collect()
 }
 
-/// The best to stand behind `guard`. The second is of the `later` order, for a rush. The others are of
-/// the `usual`, so that a visit whose first is dead does not depend on savings (B5611). An usher or
+/// The best to stand behind `guard`: one of the `usual` order, and the rest of the `later`. An usher or
 /// middle hides nothing from its own operator or provider. A network with one guard has no usher at all.
 fn best_behind(
     [usual, later]: [Vec<Member>; 2],
@@ -316,7 +315,7 @@ fn best_behind(
     let drawbacks = |it: &Member| (Some(it.operator) == operator, too_near.contains(&it.id()));
     let mut ranked = Vec::new();
     // One zone's loss should not take them all. As with guards, the last must rank well by itself.
-    for (mut order, count) in [(usual.clone(), 1), (later, 2), (usual, 2 * GUARDS)] {
+    for (mut order, count) in [(usual, 1), (later, 2 * GUARDS)] {
         order.retain(|it| it.id() != guard.contact.id);
         order.sort_by_key(drawbacks);
         fill_up(&mut ranked, order, count);
@@ -517,8 +516,7 @@ pub mod tests {
                 *count += u32::from(roster.admitted(&id).unwrap().port.is_some());
             }
         }
-        let (ushers, middles) = (GUARDS, GUARDS + MIDDLES_PER_VISIT);
-        let firsts = [0, 1, 2, ushers, ushers + 2, middles, middles + 2];
+        let firsts = [0, 1, 2, GUARDS, GUARDS + MIDDLES_PER_VISIT];
         for (place, count) in counts.into_iter().enumerate() {
             let expected = if firsts.contains(&place) { 2..=22 } else { 80..=100 };
             assert!(expected.contains(&count), "{counts:?}");

@@ -120,13 +120,15 @@ impl Legs {
         self.circuits.values().filter(|circuit| test(circuit)).count()
     }
 
-    /// A fallback waits until every other path has failed, and not for lack of room.
+    /// A fallback waits until every other path has failed, and not all for lack of room. Later paths
+    /// are drawn for a rush, so they may have none when the first is merely dead (B5611).
     pub fn may_build(&self, path: &Path, now: Instant) -> bool {
         let is_own = |path: &Path| !self.fallbacks.contains(path);
-        let mut own = self.slots.iter().filter(|it| is_own(&it.path));
+        let own = || self.slots.iter().filter(|it| is_own(&it.path));
         is_own(path)
             || self.count(|it| it.is_running() && it.path.has_leg_of(path)) > 0
-            || own.all(|it| it.failures > 0 && it.full_until <= now)
+            || own().all(|it| it.failures > 0)
+                && (own().any(|it| it.full_until <= now) || own().next().is_none())
                 && self.count(|it| is_own(&it.path) && (it.is_built() || it.is_running())) == 0
     }
 
