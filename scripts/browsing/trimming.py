@@ -93,7 +93,7 @@ SAMPLES.update(
             sample(it.parent, "late.mp4"), it, 140 * MEGABYTE
         ),
         "short-copy.mp4": cleaned,
-        "fragments.mp4": in_fragments,
+        "cut-fragments.mp4": in_fragments,
         "parts.mp4": in_two_parts,
         "short.mp4": cut_at_the_end,
         "replaced.mp4": behind_a_track_that_is_off,
@@ -133,7 +133,7 @@ def a_trimmed_film_ends_at_its_cut(desk: Desk) -> None:
 
 def a_film_in_fragments_ends_at_its_cut(desk: Desk) -> None:
     """B5446."""
-    play(desk, "fragments.mp4")
+    play(desk, "cut-fragments.mp4")
     shows_footage_from(desk.tab, CUT_SECONDS)
     desk.tab.value(f"{PLAYER}.currentTime = {LENGTH_SECONDS - 2}")
     desk.tab.until(f"{PLAYER}.ended || {PLAYER}.currentTime > {LENGTH_SECONDS + 1}")
