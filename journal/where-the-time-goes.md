@@ -281,3 +281,17 @@ Disks were under 2% busy. Servers still wait for over 95% of the time. A courier
 - **`fleet.py up` admitted 1,436 servers in four minutes,** ever more slowly. Approving the other 1,500 as applications took two, so it now does that.
 - **Counting on warm holders at a change of tail** (100 ms for them, not 300) left the idle time at 0.11 / 0.33 s, against 0.10 / 0.31, among 240 servers. It was not kept.
 - **Not built: staggering the two tails.** A first tail of another length would show its courier that the client has just started. **Nor an order that names two couriers,** since a spying middle would pick the spy among them.
+
+### Old and new in turn, among 240 servers
+
+`waits.py --seconds 130 --share 0.15 here --servers 240`, on 32 cores that ran nothing else. 0.8 is f07b5093, and the other is b5a5c188. No fetch failed.
+In 0.8's first two runs the machine waited 518 and 136 core-seconds for its host, against 3 to 16 in the rest.
+
+| Median / p99, s | Fetches a run | 0.8 | With warm holders and tails that run on |
+|---|--:|---|---|
+| Documents, in the burst | 365 | 1.40 / 6.05; 1.33 / 4.98; 1.35 / 4.90 | 1.06 / 4.15; 1.05 / 4.86; 1.03 / 4.93 |
+| 200 KB | 304 | 1.32 / 2.81; 1.34 / 2.40; 1.31 / 3.90 | 1.09 / 1.44; 1.08 / 1.63; 1.06 / 1.52 |
+| 1 MiB from the launch | 152 | 6.22 / 9.26; 6.26 / 10.3; 6.20 / 9.64 | 6.01 / 10.6; 6.01 / 9.58; 5.89 / 9.99 |
+| 50 KB on `pocket` | 185 | 5.11 / 9.64; 5.01 / 8.42; 5.07 / 9.21 | 4.78 / 8.33; 4.77 / 10.7; 4.80 / 8.42 |
+
+Every median gains 0.2 to 0.3 s. Of the p99s, only that of 200 KB does.

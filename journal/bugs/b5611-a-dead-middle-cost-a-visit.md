@@ -12,4 +12,4 @@
 
 **Left,** from reading. The fallbacks have the same ushers, so a dead first usher can still cost the visit where plans have no savings.
 
-**Test.** It has none of its own.
+**Test.** It has none of its own. The tester's script passes three times of three.
